@@ -1,0 +1,41 @@
+// Package codec is gRPC's protobuf codec with generated marshalling in place of reflection.
+// The bytes on the wire are the same.
+package codec
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Codec is forced on each connection and server. Registering it would change the host program's gRPC.
+type Codec struct{}
+
+type generated interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(v any) (mem.BufferSlice, error) {
+	m, ok := v.(generated)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Marshal(v)
+	}
+	b, err := m.MarshalVT()
+	return mem.BufferSlice{mem.SliceBuffer(b)}, err
+}
+
+// Unmarshal implements encoding.CodecV2. The message must be empty.
+func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
+	m, ok := v.(generated)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+	}
+	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buf.Free()
+	return m.UnmarshalVT(buf.ReadOnlyData())
+}
