@@ -1,0 +1,338 @@
+// Package local runs a whole cluster on this machine: the store, coordinators and workers, as child
+// processes on loopback. The children are the current executable, run again (see IsChild), so nothing
+// has to be built or installed. They end when their parent does.
+package local
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/admin"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	bucket       = "tamp"
+	startTimeout = 2 * time.Minute
+)
+
+var errClosed = errors.New("the local cluster is closed")
+
+// Config describes a cluster. The zero value is three coordinators and a store, in a temporary folder.
+type Config struct {
+	// Dir holds data and logs, and outlasts Close. Empty means a temporary folder, which Close removes.
+	Dir string
+	// Nodes is the number of coordinators. Zero means 3.
+	Nodes int
+	// Shards and Replicas are as in admin.Plan.
+	Shards, Replicas uint32
+	// Settings may be nil. Its store is filled in.
+	Settings *tampv1.Settings
+	// MetadataOnly leaves out the store.
+	MetadataOnly bool
+	// Workers is the number of "tamp worker" processes to start.
+	Workers int
+	// FirstPort, if set, is the first coordinator's port. The others follow it, and then the store.
+	// A cluster needs it to start again on the same Dir. Zero means free ports.
+	FirstPort int
+	// Credentials for the store. The zero value means random ones.
+	Credentials Credentials
+
+	// NodeArgs, if set, gives further arguments of "tamp server" for a node, counted from 0. It is called
+	// once for each, before any starts. The cluster's folder and addresses are known by then.
+	NodeArgs func(c *Cluster, node int) []string
+	// StoreArgs and WorkerArgs are further arguments of "tamp store" and "tamp worker".
+	StoreArgs, WorkerArgs []string
+	// Env holds further NAME=VALUE pairs for every child.
+	Env []string
+}
+
+// Credentials open the local store.
+type Credentials struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
+// NewCredentials returns random ones.
+func NewCredentials() Credentials { return Credentials{AccessKey: rand.Text(), SecretKey: rand.Text()} }
+
+// Env returns the credentials as the NAME=VALUE pairs that S3 clients read.
+func (c Credentials) Env() []string {
+	return []string{"AWS_ACCESS_KEY_ID=" + c.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.SecretKey}
+}
+
+// Cluster is a running local cluster. Its fields do not change after Start.
+type Cluster struct {
+	Dir string
+	// Store is nil if the cluster is metadata only.
+	Store *Process
+	// Nodes[i] is the member with id i+1.
+	Nodes       []*Process
+	Workers     []*Process
+	Credentials Credentials
+	// Settings are those given to init, with the store's endpoint and bucket.
+	Settings *tampv1.Settings
+
+	config     Config
+	executable string
+	ports      []*os.File
+	closed     atomic.Bool
+
+	mu        sync.Mutex
+	processes []*Process
+}
+
+// Start returns once every coordinator is ready and the workers are launched. The context covers only the start.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if IsChild() {
+		return nil, errors.New("a child of a local cluster tried to start one: main or TestMain must call cli.Main if local.IsChild")
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	c := &Cluster{config: config, Credentials: cmp.Or(config.Credentials, NewCredentials()), Settings: &tampv1.Settings{}}
+	if config.Settings != nil {
+		c.Settings = proto.CloneOf(config.Settings)
+	}
+	err := c.layOut()
+	if err == nil {
+		err = c.start(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// layOut picks the folders, ports and arguments of the coordinators and the store.
+func (c *Cluster) layOut() (err error) {
+	if c.executable, err = os.Executable(); err != nil {
+		return err
+	}
+	dir := c.config.Dir
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "tamp-"); err != nil {
+			return err
+		}
+	}
+	if c.Dir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700); err != nil {
+		return err
+	}
+	for i := range cmp.Or(c.config.Nodes, 3) {
+		name := "n" + strconv.Itoa(i+1)
+		node, err := c.addListener(name, i, []string{"server", "--name", name, "--marker-dir", c.MarkerDir(i)})
+		if err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	for i, node := range c.Nodes {
+		// With --join, a node whose data folder was wiped comes back by itself.
+		node.args = append(node.args, "--join", strings.Join(c.Addresses(), ","))
+		if c.config.NodeArgs != nil {
+			node.args = append(node.args, c.config.NodeArgs(c, i)...)
+		}
+	}
+	if c.config.MetadataOnly {
+		return nil
+	}
+	if c.Store, err = c.addListener("store", len(c.Nodes), append([]string{"store", "--bucket", bucket}, c.config.StoreArgs...)); err != nil {
+		return err
+	}
+	c.Settings.Store = &tampv1.Store{Endpoint: "http://" + c.Store.Address, Region: "us-east-1", Bucket: bucket}
+	return nil
+}
+
+func (c *Cluster) addListener(name string, index int, args []string) (*Process, error) {
+	port := 0
+	if c.config.FirstPort != 0 {
+		port = c.config.FirstPort + index
+	}
+	address, socket, err := holdPort(port)
+	if err != nil {
+		return nil, err
+	}
+	if socket != nil {
+		c.ports = append(c.ports, socket)
+	}
+	dataDir := filepath.Join(c.Dir, name)
+	p := c.add(name, append(args, "--data", dataDir, "--listen", address))
+	p.Address, p.DataDir = address, dataDir
+	return p, nil
+}
+
+func (c *Cluster) add(name string, args []string) *Process {
+	p := &Process{Name: name, LogPath: filepath.Join(c.Dir, "logs", name+".log"), cluster: c, args: args}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.processes = append(c.processes, p)
+	return p
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	for i := range c.Nodes {
+		// A node that finds no marker folder goes without a marker, and says so.
+		_ = os.Mkdir(c.MarkerDir(i), 0o700)
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, p := range c.Processes() {
+		group.Go(func() error { return p.Start(groupCtx) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	plan := admin.Plan{Addresses: c.Addresses(), Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}
+	if _, _, err := admin.Init(ctx, plan); err != nil {
+		return err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	for i := range c.config.Workers {
+		name := "w" + strconv.Itoa(i+1)
+		args := []string{"worker", "--name", name, "--cluster", strings.Join(c.Addresses(), ",")}
+		worker, err := c.Spawn(name, append(args, c.config.WorkerArgs...)...)
+		if err != nil {
+			return err
+		}
+		c.Workers = append(c.Workers, worker)
+	}
+	return nil
+}
+
+// Spawn starts one more child with these arguments and the store's credentials. Close ends it.
+// The name, which must be new, names its log.
+func (c *Cluster) Spawn(name string, args ...string) (*Process, error) {
+	p := c.add(name, args)
+	if err := p.Start(context.Background()); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// The user's own settings are for the parent, and their cloud credentials are for no local process.
+func (c *Cluster) childEnv() []string {
+	env := slices.DeleteFunc(os.Environ(), func(pair string) bool {
+		return strings.HasPrefix(pair, "TAMP_") || strings.HasPrefix(pair, "AWS_")
+	})
+	return slices.Concat(env, []string{ChildVariable + "=1"}, c.Credentials.Env(), c.config.Env)
+}
+
+// Processes returns every child, running or not.
+func (c *Cluster) Processes() []*Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.processes)
+}
+
+// Addresses returns those of the coordinators.
+func (c *Cluster) Addresses() []string {
+	var addresses []string
+	for _, node := range c.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+// MarkerDir holds the sync markers of a node, counted from 0. Emptying it while the node is down is what a reboot does.
+func (c *Cluster) MarkerDir(node int) string {
+	sum := sha256.Sum256([]byte(c.Dir))
+	return filepath.Join(memoryDir, fmt.Sprintf("tamp-local-%x-n%d", sum[:8], node+1))
+}
+
+// WaitReady returns once every running coordinator reaches the leader of every shard.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if !node.Running() {
+			continue
+		}
+		if err := admin.WaitReady(ctx, []string{node.Address}); err != nil {
+			return fmt.Errorf("%w; the log of %s ends:\n%s", err, node.Name, node.LogTail())
+		}
+	}
+	return nil
+}
+
+// Leader waits until a node says that it leads the shard, and returns the one with the highest term.
+func (c *Cluster) Leader(ctx context.Context, shard uint32) (*Process, error) {
+	for {
+		// A paused node must not hold up the answer for long.
+		askCtx, cancel := context.WithTimeout(ctx, time.Second)
+		statuses, _ := admin.StatusOfEach(askCtx, c.Addresses())
+		cancel()
+		var leader *Process
+		var term uint64
+		for i, status := range statuses {
+			for _, s := range status.GetShards() {
+				if s.Shard == shard && s.State == tampv1.ReplicaState_REPLICA_STATE_LEADER && s.Term >= term {
+					leader, term = c.Nodes[i], s.Term
+				}
+			}
+		}
+		if leader != nil {
+			return leader, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no node leads shard %d: %w", shard, context.Cause(ctx))
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+// Stop shuts the children down cleanly: the workers, which hand their jobs back, then the coordinators, then the store.
+// Close must still be called.
+func (c *Cluster) Stop() error {
+	stop := func(which func(*Process) bool) error {
+		var group errgroup.Group
+		for _, p := range c.Processes() {
+			if which(p) {
+				group.Go(p.Stop)
+			}
+		}
+		return group.Wait()
+	}
+	return errors.Join(
+		stop(func(p *Process) bool { return p.Address == "" }),
+		stop(func(p *Process) bool { return p != c.Store }),
+		stop(func(*Process) bool { return true }),
+	)
+}
+
+// Close kills the children and removes the sync markers, and the data and logs if their folder was temporary.
+func (c *Cluster) Close() error {
+	if c.closed.Swap(true) {
+		return nil
+	}
+	for _, p := range slices.Backward(c.Processes()) {
+		p.Kill()
+	}
+	var errs []error
+	for _, socket := range c.ports {
+		errs = append(errs, socket.Close())
+	}
+	for i := range c.Nodes {
+		errs = append(errs, os.RemoveAll(c.MarkerDir(i)))
+	}
+	if c.config.Dir == "" && c.Dir != "" {
+		errs = append(errs, os.RemoveAll(c.Dir))
+	}
+	return errors.Join(errs...)
+}
