@@ -1,0 +1,125 @@
+// Package replica keeps one shard's log on a group of members, with etcd's Raft.
+//
+// A Replica is a step machine. One goroutine calls all its methods; it reads no clock and does no
+// I/O. The driver delivers events (Receive, Written, SnapshotSaved, SnapshotFetched, Tick), then
+// calls Apply and Flush. Env is called only from Flush, and Machine is called from New, Apply and
+// Flush, never from an event.
+package replica
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// TickInterval is how often the driver calls Tick. Ticks missed in a pause are not made up.
+const TickInterval = 25 * time.Millisecond
+
+// ErrNoLeader ends a read that no leader confirmed in time.
+var ErrNoLeader = errors.New("no leader confirmed the read in time: this node is recovering, behind, or cut off from a majority; try another node")
+
+// Config is fixed for one boot.
+type Config struct {
+	// ID is this member's id.
+	ID uint64
+	// Members is the group, ID included, in the same order on all. The first campaigns first.
+	Members []uint64
+	// Seed drives nonces, file names and election timeouts. It must be fresh and random at every boot.
+	Seed uint64
+	// SnapshotFloor is the fewest bytes of log between two snapshots. Zero means 64 MiB.
+	SnapshotFloor uint64
+}
+
+// Boot is what the member holds when it starts. The zero Boot is an empty disk, which is also what
+// a damaged log or snapshot counts as. Snapshot files that State does not name are garbage, and the
+// driver deletes them first.
+type Boot struct {
+	// State is from the last Write on the disk.
+	State *wire.DiskState
+	// Entries are the stored entries, in order. The first follows State.Snapshot.
+	Entries []*wire.LogEntry
+	// Snapshot is the decoded file that State.Snapshot names, or nil. New passes it to Machine.Restore.
+	Snapshot any
+	// Marker is the sync marker, if there is one for this kernel boot, cluster, member and shard.
+	Marker *wire.SyncMarker
+}
+
+// Write is one atomic, synced change to the disk. Its steps, in order:
+//
+//  1. If TruncateFrom is not 0, delete the entries at that index and after.
+//  2. If DropThrough is not 0, delete the entries at that index and before.
+//  3. Add Entries, which never overwrite one that is still stored.
+//  4. Replace the stored state with State.
+//
+// After the sync, set the sync marker to State.Marker, or remove it if that is nil. Only then call
+// Written. A driver with no place for a marker skips this. If any of it fails, the process must stop.
+type Write struct {
+	TruncateFrom uint64
+	DropThrough  uint64
+	Entries      []*wire.LogEntry
+	State        *wire.DiskState
+}
+
+// Birth is the write by which init marks a shard's empty disk, before it stores the genesis.
+// It is never made on a disk that has a state, nor when the genesis comes from a peer.
+// It starts nothing by itself: a group begins once all its members have said that they hold no log.
+func Birth() *Write {
+	return &Write{State: &wire.DiskState{Origin: wire.Origin_ORIGIN_INIT}}
+}
+
+// Env is the outside world. No call blocks or calls back; results come later, as events.
+// What is passed in either direction is never changed afterwards.
+type Env interface {
+	// Send may lose, delay, reorder and duplicate. A message holds about 1 MiB of entries, or one larger entry.
+	Send(to uint64, m *wire.ReplicaMessage)
+	// Write ends in Replica.Written. There is at most one at a time.
+	Write(w *Write)
+	// SaveSnapshot writes a new, checksummed snapshot file, syncs it and its folder, and ends in
+	// Replica.SnapshotSaved. If it fails, the process must stop.
+	SaveSnapshot(file uint64, state io.WriterTo)
+	// FetchSnapshot copies member from's snapshot file source to a new local file, verifies, syncs and
+	// decodes it. It always ends in Replica.SnapshotFetched: with an error, and no file left, if the
+	// source is gone or damaged or a few seconds pass without progress. The donor's driver serves the
+	// file without asking its Replica.
+	FetchSnapshot(from, source, file uint64)
+	// DeleteSnapshot removes a finished file. Copies that have begun go on.
+	DeleteSnapshot(file uint64)
+}
+
+// Machine is the replicated state.
+type Machine interface {
+	// Apply gets each committed entry that a Machine proposed, in order.
+	Apply(term uint64, data []byte)
+	// Freeze returns the state as it is now, cheaply. It is written off the loop.
+	Freeze() io.WriterTo
+	// Restore replaces the state with a decoded snapshot, or with the initial state if that is nil.
+	// It is never called between Lead and Follow.
+	Restore(state any)
+	// Lead says that this replica leads, and has applied everything from earlier terms. Until Follow,
+	// Apply gets exactly the entries that Propose accepted since, in order.
+	Lead(term uint64)
+	// Follow says that it no longer leads. What it proposed may or may not be applied later.
+	Follow()
+	// OverrideEntry returns the entry that must precede any other new entry after an operator's
+	// override. It comes back through Apply, before Lead.
+	OverrideEntry(random uint32) []byte
+}
+
+// Status is a replica's own view. It may be behind.
+type Status struct {
+	State tampv1.ReplicaState
+	// Leader is a member's id, or 0.
+	Leader                      uint64
+	Term, Commit, Applied, Last uint64
+	// WaitingFor holds the members that a recovering replica has not heard from.
+	WaitingFor []uint64
+	// Recovery says, for the operator, what a recovering replica is doing or needs.
+	Recovery string
+	// Syncs and Snapshots count since this boot.
+	Syncs, Snapshots uint64
+	// LogBytes is the size of the log in memory.
+	LogBytes uint64
+}
