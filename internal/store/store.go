@@ -1,0 +1,145 @@
+// Package store serves a local folder over S3. It embeds versitygw, and adds what Tamp needs of a
+// store: an acknowledged write is on disk, and a delete never fails a write beside it.
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend/meta"
+	"github.com/versity/versitygw/backend/posix"
+	"github.com/versity/versitygw/embedgw"
+	"github.com/versity/versitygw/s3api"
+)
+
+// Region is the region that requests must be signed for.
+const Region = "us-east-1"
+
+const (
+	// Requests past maxRequests are answered with SlowDown.
+	maxRequests    = 8192
+	maxConnections = 65536
+	// Each call into the file system holds a thread.
+	maxDiskCalls = 128
+)
+
+// Config describes one store.
+type Config struct {
+	// Dir is made if it is absent. Its file system must have extended attributes.
+	Dir string
+	// Listen is host:port. Port 0 picks a free one.
+	Listen string
+	// Bucket is made if it is absent.
+	Bucket               string
+	AccessKey, SecretKey string
+	// NoSync acknowledges writes before they are on disk. A power cut can then lose committed files.
+	NoSync bool
+	// Insecure allows an address other than loopback. Requests are signed, but not encrypted.
+	Insecure bool
+	// Ready, if set, is called with host:port once the store accepts requests.
+	Ready func(address string)
+}
+
+// Run serves until ctx ends. It needs a process of its own, because versitygw changes the working
+// directory and allows one gateway to a process.
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.AccessKey == "" || cfg.SecretKey == "" {
+		return errors.New("the store has no keys to check requests against: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	address, err := resolve(cfg.Listen, cfg.Insecure)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o750); err != nil {
+		return fmt.Errorf("making the store's folder: %w", err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(cfg.Dir, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s: %w; stop the store that is using it, or choose another folder", cfg.Dir, err)
+	}
+	defer func() { _ = lock.Close() }()
+	if err := (meta.XattrMeta{}).Test(cfg.Dir); err != nil {
+		return fmt.Errorf("cannot keep objects in %s: %w; choose a folder on ext4, XFS, Btrfs or APFS", cfg.Dir, err)
+	}
+	files, err := posix.New(cfg.Dir, meta.XattrMeta{}, posix.PosixOpts{
+		ValidateBucketNames: true,
+		Concurrency:         maxDiskCalls,
+		IOBufferSize:        64 << 10,
+		ForceNoObjLockFile:  true, // The folder's lock keeps other gateways out.
+	})
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
+	}
+	if err := ensureBucket(ctx, files, cfg.Bucket, cfg.AccessKey); err != nil {
+		return fmt.Errorf("making bucket %q in %s: %w", cfg.Bucket, cfg.Dir, err)
+	}
+	ready := func() {
+		if cfg.Ready != nil {
+			cfg.Ready(address)
+		}
+	}
+	return embedgw.RunVersityGW(ctx, newBackend(files, !cfg.NoSync), &embedgw.Config{
+		RootUserAccess:    cfg.AccessKey,
+		RootUserSecret:    cfg.SecretKey,
+		Region:            Region,
+		Ports:             []string{address},
+		KeepAlive:         true,
+		Quiet:             true,
+		MaxConnections:    maxConnections,
+		MaxRequests:       maxRequests,
+		MultipartMaxParts: 10000,
+		S3Options:         []s3api.Option{s3api.WithOnListen(ready)},
+	})
+}
+
+// resolve turns listen into the one IP address and port to bind, so that what is checked is what is bound.
+func resolve(listen string, insecure bool) (string, error) {
+	address, err := net.ResolveTCPAddr("tcp", listen)
+	if err != nil {
+		return "", fmt.Errorf("cannot listen on %q: %w; give host:port", listen, err)
+	}
+	if !address.IP.IsLoopback() && !insecure {
+		return "", fmt.Errorf("refusing to listen on %q: other machines could reach it, and the store's traffic is not encrypted; "+
+			"use a loopback address, or pass --insecure", listen)
+	}
+	if address.Port != 0 {
+		return address.String(), nil
+	}
+	// versitygw takes no listener and does not say which port it bound.
+	probe, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return "", fmt.Errorf("finding a free port: %w", err)
+	}
+	return probe.Addr().String(), probe.Close()
+}
+
+func ensureBucket(ctx context.Context, files *posix.Posix, bucket, owner string) error {
+	if _, err := files.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket}); err != nil {
+		acl, err := json.Marshal(auth.ACL{Owner: owner})
+		if err != nil {
+			return err
+		}
+		err = files.CreateBucket(ctx, &s3.CreateBucketInput{
+			Bucket:                    &bucket,
+			ObjectOwnership:           types.ObjectOwnershipBucketOwnerEnforced,
+			CreateBucketConfiguration: &types.CreateBucketConfiguration{},
+		}, acl)
+		if err != nil {
+			return err
+		}
+	}
+	// Without this folder versitygw stages its first uploads under names, which a crash would leave behind.
+	if err := os.MkdirAll(filepath.Join(bucket, posix.MetaTmpDir), 0o750); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(bucket), syncPath("."), syncPath(".."))
+}
