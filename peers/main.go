@@ -75,7 +75,7 @@ func main() {
 	}
 }
 
-func run() error {
+func run() (err error) {
 	if min(*jobs, *tables, *fanIn, *workers, *lanes, *batchMax) < 1 || !(*rate >= 0) || !(*skew > 1) {
 		return errors.New("-jobs, -tables, -fan-in, -workers, -lanes and -batch-max must be positive, -rate 0 or more, and -zipf above 1")
 	}
@@ -91,7 +91,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 
 	res := result{Peer: *peerName, Cores: runtime.NumCPU()}
 	switch p := newPlan(); *peerName {

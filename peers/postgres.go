@@ -100,9 +100,9 @@ func startServers(ctx context.Context, g *group) error {
 		name := fmt.Sprint("s", i)
 		var err error
 		if i == 0 {
-			_, err = g.run(ctx, bin["initdb"], "-D", name, "-U", "peers", "-A", "trust")
+			err = g.run(ctx, bin["initdb"], "-D", name, "-U", "peers", "-A", "trust")
 		} else {
-			_, err = g.run(ctx, bin["pg_basebackup"], "-D", name, "-d", pgURL(0), "-R", "-c", "fast", "-C", "-S", name)
+			err = g.run(ctx, bin["pg_basebackup"], "-D", name, "-d", pgURL(0), "-R", "-c", "fast", "-C", "-S", name)
 		}
 		if err != nil {
 			return err
@@ -237,7 +237,7 @@ func (p *postgres) state(ctx context.Context, replica int) ([]tableState, error)
 	if err != nil {
 		return nil, err
 	}
-	defer c.Close(ctx)
+	defer func() { _ = c.Close(ctx) }()
 	rows, err := c.Query(ctx, `
 		SELECT (SELECT count(*) FROM files WHERE table_id = t.id AND id >= 0),
 		       (SELECT count(*) FROM files WHERE table_id = t.id AND id < 0),

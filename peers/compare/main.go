@@ -44,7 +44,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context) error {
+func run(ctx context.Context) (err error) {
 	systems, err := choose()
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(bin)
+	defer func() { err = errors.Join(err, os.RemoveAll(bin)) }()
 	if err := build(ctx, bin, systems); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func choose() ([]*system, error) {
 func build(ctx context.Context, bin string, systems []*system) error {
 	builds := [][]string{{"build", "-o", bin, "."}}
 	if slices.ContainsFunc(systems, func(s *system) bool { return s.program == "tamp-lab" }) {
-		builds = append(builds, []string{"build", "-C", "..", "-o", bin, "./cmd/tamp", "./cmd/tamp-lab"})
+		builds = append(builds, []string{"build", "-C", "..", "-o", bin, "./cmd/tamp-lab"})
 	}
 	for _, args := range builds {
 		if out, err := exec.CommandContext(ctx, "go", args...).CombinedOutput(); err != nil {
