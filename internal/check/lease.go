@@ -1,0 +1,334 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	committed        = tampv1.VerdictKind_VERDICT_KIND_COMMITTED
+	alreadyCommitted = tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
+	invalid          = tampv1.VerdictKind_VERDICT_KIND_INVALID
+	duplicate        = tampv1.VerdictKind_VERDICT_KIND_DUPLICATE
+	late             = tampv1.VerdictKind_VERDICT_KIND_LATE
+	tooOld           = tampv1.VerdictKind_VERDICT_KIND_TOO_OLD
+	renewed          = tampv1.VerdictKind_VERDICT_KIND_RENEWED
+)
+
+type leaseKind uint8
+
+const (
+	unissued leaseKind = iota
+	attempt
+	ingest
+	pin
+)
+
+type token struct {
+	incarnation, shard uint32
+	counter            uint64
+}
+
+func (t token) String() string {
+	return fmt.Sprintf("token %08x/%d/%d", t.incarnation, t.shard, t.counter)
+}
+
+// A lease is all that the history says of one token.
+type lease struct {
+	token             token
+	kind              leaseKind
+	granted           stamp
+	duration          time.Duration
+	prefix            string
+	name              *name
+	table             *table
+	job               uint64
+	attempt           uint32
+	mayDropTombstones bool
+	inputs            []*run
+	uses              []use
+
+	// Set by Finish.
+
+	// result is the one that may have committed, or nil if none can have.
+	result *result
+	// certain is true if it did, and version is where, or 0 if no answer said.
+	certain bool
+	version uint64
+	// acknowledged is the first answer that said so.
+	acknowledged stamp
+	// expiry is the earliest time at which the lease can run out.
+	expiry deadline
+	// givenUp is when its release, its job's cancel or its table's drop was first asked for.
+	givenUp time.Duration
+	// lastOpen is the latest call that found the lease open.
+	lastOpen stamp
+	applied  bool
+}
+
+// A use is a renewal, a release or a commit.
+type use struct {
+	stamp
+	result   *result
+	release  bool
+	progress uint64
+	verdict  tampv1.VerdictKind
+	version  uint64
+	refusal  *tampv1.Refusal
+}
+
+func (u use) saysCommitted() bool { return u.verdict == committed || u.verdict == alreadyCommitted }
+func (u use) saysLost() bool      { return u.verdict == late || u.verdict == duplicate }
+
+func (c *Checker) lease(t *tampv1.Token) *lease {
+	key := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}
+	l := c.leases[key]
+	if l == nil {
+		l = &lease{token: key}
+		c.leases[key] = l
+		c.leaseOrder = append(c.leaseOrder, l)
+	}
+	return l
+}
+
+func (l *lease) add(u use) { l.uses = append(l.uses, u) }
+
+// resolve works out how long a lease was surely open, and what it may have committed.
+func (c *Checker) resolve(l *lease) {
+	if l.kind == unissued {
+		return
+	}
+	slices.SortStableFunc(l.uses, func(a, b use) int { return cmp.Compare(a.sent, b.sent) })
+	c.resolveLife(l)
+	l.resolveResult()
+	if l.result == nil || l.kind == pin {
+		return
+	}
+	if l.acknowledged.answered() {
+		c.report.Acknowledged++
+	}
+	for _, out := range l.result.runs {
+		out.maker = l
+		for _, f := range out.files {
+			f.object.run = out
+		}
+	}
+	if s := l.result.step; l.kind == attempt {
+		l.table.jobs[l.job] = append(l.table.jobs[l.job], l)
+	} else if s.producer != "" {
+		l.table.sequences[s] = append(l.table.sequences[s], l)
+	}
+}
+
+func (c *Checker) resolveLife(l *lease) {
+	l.givenUp, l.lastOpen = never, l.granted
+	// The no-progress limit counts from the first call to carry the highest count that arrived.
+	progressed, reported, progress := l.granted.sent, l.granted.sent, uint64(0)
+	for _, u := range l.uses {
+		if u.release {
+			l.givenUp = min(l.givenUp, u.sent)
+		}
+		if u.progress > progress {
+			reported, progress = u.sent, u.progress
+		}
+		if u.verdict == renewed {
+			l.lastOpen, progressed = u.stamp, reported
+		}
+	}
+	limit := deadline{progressed, millis(c.settings.GetNoProgressMs())}
+	if l.kind == pin {
+		limit = deadline{l.granted.sent, millis(c.settings.GetMaxPinMs())}
+		for _, t := range l.name.tables {
+			if t.dropped.received > l.granted.sent {
+				l.givenUp = min(l.givenUp, t.dropSent)
+			}
+		}
+	} else {
+		l.givenUp = min(l.givenUp, l.table.dropSent)
+	}
+	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
+		l.givenUp = min(l.givenUp, cancelled)
+	}
+	l.expiry = deadline{l.lastOpen.sent, l.duration}
+	if c.earliest(limit) < c.earliest(l.expiry) {
+		l.expiry = limit
+	}
+}
+
+func (l *lease) resolveResult() {
+	l.acknowledged.received = never
+	var guess *result
+	lost := false
+	for _, u := range l.uses {
+		r := u.result
+		if r != nil && r.first.sent == never {
+			r.first, r.flaw = u.stamp, l.flawOf(r)
+		}
+		lost = lost || u.saysLost()
+		switch {
+		case u.saysCommitted():
+			if u.received < l.acknowledged.received {
+				l.acknowledged, l.version = u.stamp, u.version
+			}
+			if r != nil && (l.result == nil || u.verdict == committed) {
+				l.result = r
+			}
+		case r != nil && r.flaw == "" && (!u.answered() || u.verdict == tooOld):
+			if guess == nil || !guess.wasShown() {
+				guess = r
+			}
+		}
+	}
+	// "Already committed" speaks of the outputs alone, so it may answer a copy with other drops.
+	if guess != nil && (l.result == nil && !lost || l.result != nil && l.result.flaw != "" && l.result.sameOutputs(guess)) {
+		l.result = guess
+	}
+	l.certain = l.result != nil && (l.acknowledged.answered() || l.result.wasShown())
+}
+
+// heldUntil is the time before which the lease cannot have closed.
+func (c *Checker) heldUntil(l *lease) time.Duration {
+	until := min(c.earliest(l.expiry), l.givenUp)
+	for _, u := range l.uses {
+		if u.result != nil && u.result.flaw == "" {
+			until = min(until, u.sent)
+		}
+	}
+	return max(until, l.lastOpen.sent)
+}
+
+// checkVerdicts holds each answer about a token against the verdict table.
+func (c *Checker) checkVerdicts(l *lease) {
+	closed := use{stamp: stamp{received: never}}
+	for _, u := range l.uses {
+		if (u.saysCommitted() || u.saysLost() || u.verdict == tooOld) && u.received < closed.received {
+			closed = u
+		}
+	}
+	commits := 0
+	for _, u := range l.uses {
+		if !u.answered() {
+			continue
+		}
+		c.verified("verdicts")
+		switch {
+		case u.refusal != nil:
+			c.checkRefusal(l, u)
+		case l.kind == unissued:
+			if u.verdict != invalid && u.verdict != tooOld {
+				c.violate(6, "unissued token", by(u.stamp), "%v was never granted, yet got %v", l.token, u.verdict)
+			}
+		case (u.verdict == renewed || u.verdict == committed) && u.sent > closed.received:
+			c.violate(6, "closed token accepted", by(closed.stamp, u.stamp), "%v got %v after %v", l.token, u.verdict, closed.verdict)
+		case u.saysCommitted():
+			if u.verdict == committed {
+				commits++
+			}
+			c.checkCommitted(l, u, commits)
+		case u.saysLost():
+			c.checkLost(l, u)
+		case u.verdict == invalid:
+			c.checkInvalid(l, u)
+		case u.verdict == tooOld:
+			if u.received < c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())}) {
+				c.violate(6, "verdict forgotten", by(u.stamp), "%v is too old at %v, but was open at %v", l.token, u.received, c.heldUntil(l))
+			}
+		case u.verdict != renewed || u.release || u.result != nil:
+			c.violate(6, "wrong verdict", by(u.stamp), "%v got %v, which does not answer the call", l.token, u.verdict)
+		}
+	}
+}
+
+func (c *Checker) checkRefusal(l *lease, u use) {
+	switch code := u.refusal.GetCode(); {
+	case code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
+		c.violate(8, "result throttled", by(u.stamp), "a call for the lease of %v was throttled", l.token)
+	case l.kind != unissued && code != tampv1.RefusalCode_REFUSAL_CODE_DENIED && (u.result == nil || u.result.flaw == ""):
+		c.violate(5, "sound call refused", by(u.stamp), "a sound call for %v was refused: %s", l.token, u.refusal.GetReason())
+	}
+}
+
+func (c *Checker) checkCommitted(l *lease, u use, commits int) {
+	switch {
+	case l.result == nil || l.result.first.sent > u.received && (u.result == nil || !u.result.sameOutputs(l.result)):
+		c.violate(6, "commit invented", by(u.stamp), "%v got %v, but no result that can have committed was sent", l.token, u.verdict)
+	case commits > 1 || u.version != l.version || u.result != nil && !u.result.sameOutputs(l.result):
+		c.violate(6, "committed twice", by(l.acknowledged, u.stamp), "%v has two commits, at versions %d and %d", l.token, l.version, u.version)
+	case l.result.flaw != "":
+		c.violate(5, "bad result committed", by(u.stamp), "%v committed although %s", l.token, l.result.flaw)
+	}
+}
+
+func (c *Checker) checkLost(l *lease, u use) {
+	var rivals []*lease
+	if l.kind == attempt {
+		rivals = l.table.jobs[l.job]
+	} else if l.kind == ingest {
+		for _, sent := range l.uses {
+			if sent.result != nil && sent.sent < u.received {
+				rivals = append(rivals, l.table.sequences[sent.result.step]...)
+			}
+		}
+	}
+	beaten := slices.ContainsFunc(rivals, func(r *lease) bool { return r != l && r.result.first.sent < u.received })
+	winner := certainOf(rivals)
+	expiry := c.earliest(l.expiry)
+	switch {
+	case l.acknowledged.answered():
+		c.violate(6, "commit denied", by(l.acknowledged, u.stamp), "%v committed at version %d, and got %v", l.token, l.version, u.verdict)
+	case u.verdict == duplicate && !beaten:
+		c.violate(6, "false duplicate", by(u.stamp), "%v is called a duplicate, but no rival had sent a result", l.token)
+	case u.verdict == late && l.kind == attempt && winner != nil && winner.acknowledged.received < u.sent && u.received < l.table.dropSent:
+		c.violate(6, "missed duplicate", by(winner.acknowledged, u.stamp), "%v is called late, but %v committed its job", l.token, winner.token)
+	case l.givenUp <= u.received || u.verdict == duplicate && l.kind == ingest:
+	case u.received < expiry:
+		c.violate(7, "lease ended early", by(l.lastOpen, u.stamp), "%v got %v at %v, and was to last until %v", l.token, u.verdict, u.received, expiry)
+	case u.result != nil && u.result.flaw == "" && u.result.first.sent+transit < expiry &&
+		!c.during(u.result.first.sent-transit, u.received, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE, Effect_EFFECT_CLIENT):
+		c.violate(8, "result made late", by(u.stamp), "%v sent its result at %v, with a lease until %v, and got %v", l.token, u.result.first.sent, expiry, u.verdict)
+	}
+}
+
+func (c *Checker) checkInvalid(l *lease, u use) {
+	if u.result == nil {
+		c.violate(6, "token disowned", by(l.granted, u.stamp), "%v was granted, yet is called invalid", l.token)
+		return
+	}
+	if u.result.flaw != "" || l.result != nil && !l.result.sameOutputs(u.result) {
+		return
+	}
+	if s := u.result.step; l.kind == ingest && s.sequence > 1 {
+		ahead := certainOf(l.table.sequences[step{s.producer, s.sequence - 1}])
+		if ahead == nil || ahead.acknowledged.received > u.sent {
+			return
+		}
+	}
+	c.violate(5, "sound result refused", by(u.stamp), "the result of %v is sound, yet is called invalid", l.token)
+}
+
+// checkReservation checks that every earlier attempt on l's inputs had closed, uncommitted, before l's grant.
+func (c *Checker) checkReservation(l *lease) {
+	var checked *lease
+	for _, input := range l.inputs {
+		for _, old := range input.takers {
+			if old.token.counter >= l.token.counter || old == checked {
+				continue
+			}
+			checked = old
+			c.verified("reassignments")
+			switch {
+			case old.certain:
+				c.violate(4, "input granted twice", by(old.result.first, l.granted), "%v holds %v, which %v replaced", l.token, input, old.token)
+			case l.granted.received < old.lastOpen.sent:
+				c.violate(4, "input granted twice", by(l.granted, old.lastOpen), "%v and %v held %v at once", old.token, l.token, input)
+			case l.granted.received < min(c.earliest(old.expiry), old.givenUp):
+				c.violate(7, "reassigned early", by(old.lastOpen, l.granted), "%v went to %v at %v, but %v held it until %v",
+					input, l.token, l.granted.received, old.token, c.earliest(old.expiry))
+			}
+		}
+	}
+}

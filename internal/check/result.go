@@ -1,0 +1,156 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A result is one content that was sent to be committed under a token.
+type result struct {
+	runs []*run
+	// cells are as the writer declared them, one for each run.
+	cells []*cellKey
+	drops drops
+	step  step
+
+	// Set by Finish.
+	first stamp
+	// flaw says why the result is not sound. It is empty if it is.
+	flaw string
+}
+
+type drops struct{ overwritten, tombstones, digest uint64 }
+
+func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
+	d := request.GetDrops()
+	r := &result{
+		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDigest()},
+		step:  step{request.GetProducer(), request.GetSequence()},
+		first: stamp{sent: never},
+	}
+	for _, sent := range request.GetRuns() {
+		r.runs = append(r.runs, c.run(sent.GetFiles()))
+		r.cells = append(r.cells, c.cellKey(cellKey{sent.GetPartition(), sent.GetWindow()}))
+	}
+	for _, u := range l.uses {
+		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.step == r.step {
+			return old
+		}
+	}
+	return r
+}
+
+func (r *result) sameOutputs(other *result) bool { return slices.Equal(r.runs, other.runs) }
+
+// wasShown reports whether a listing or a grant held one of the result's runs.
+func (r *result) wasShown() bool {
+	return slices.ContainsFunc(r.runs, func(out *run) bool { return out.cell != nil })
+}
+
+// flawOf is the checker's own reading of what makes a result sound.
+func (l *lease) flawOf(r *result) string {
+	if l.kind == pin {
+		return "a pin commits nothing"
+	}
+	named := map[*object]bool{}
+	for _, out := range r.runs {
+		if len(out.files) == 0 && l.kind == ingest {
+			return "a run is empty"
+		}
+		for i, f := range out.files {
+			switch {
+			case !strings.HasPrefix(f.object.path, l.prefix) || f.object.path == l.prefix:
+				return "a file is outside the lease's prefix"
+			case named[f.object]:
+				return "a path is given twice"
+			case f.minKey > f.maxKey || i > 0 && f.minKey <= out.files[i-1].maxKey:
+				return "a run's files overlap or are out of order"
+			}
+			named[f.object] = true
+		}
+	}
+	if l.kind == ingest {
+		return ""
+	}
+	in, out := totalOf(l.inputs), totalOf(r.runs)
+	dropped := r.drops.overwritten + r.drops.tombstones
+	switch {
+	case len(r.runs) > 1:
+		return "an attempt gives more than one run"
+	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
+		return "the outputs are outside the inputs' key range"
+	case in.rows != out.rows+dropped:
+		return "the rows do not add up"
+	case in.digested == in.files && out.digested == out.files && in.digest != out.digest+r.drops.digest:
+		return "the digests do not add up"
+	case dropped > 0 && !l.table.newestWins():
+		return "an append-only table loses rows"
+	case r.drops.tombstones > 0 && !l.mayDropTombstones:
+		return "tombstones are dropped above older runs"
+	}
+	return ""
+}
+
+type total struct {
+	files, digested     int
+	bytes, rows, digest uint64
+	minKey, maxKey      string
+}
+
+func totalOf(runs []*run) total {
+	var t total
+	for _, r := range runs {
+		for _, f := range r.files {
+			if t.files == 0 || f.minKey < t.minKey {
+				t.minKey = f.minKey
+			}
+			if f.hasDigest {
+				t.digested++
+			}
+			t.files++
+			t.maxKey = max(t.maxKey, f.maxKey)
+			t.bytes, t.rows, t.digest = t.bytes+f.bytes, t.rows+f.rows, t.digest+f.digest
+		}
+	}
+	return t
+}
+
+// checkProducers checks that each step of a producer commits once and in order, and reads back so.
+func (c *Checker) checkProducers(t *table) {
+	for _, l := range t.leases {
+		if l.kind != ingest || !l.certain || l.result.step.producer == "" {
+			continue
+		}
+		c.verified("producer steps")
+		s := l.result.step
+		if first := certainOf(t.sequences[s]); first != l {
+			c.violate(6, "input replayed", by(first.result.first, l.result.first), "%v committed step %v twice", t, s)
+		}
+		if !t.mayHave(step{s.producer, s.sequence - 1}, l.version) {
+			c.violate(6, "sequence skipped", by(l.result.first), "%v committed step %v before the one ahead of it", t, s)
+		}
+	}
+	for _, r := range t.reads {
+		if r.step.producer == "" {
+			continue
+		}
+		next := certainOf(t.sequences[step{r.step.producer, r.step.sequence + 1}])
+		if !t.mayHave(r.step, r.version) || next != nil && next.version != 0 && next.version <= r.version {
+			c.violate(6, "sequence misread", by(r.stamp), "version %d of %v does not end at step %v", r.version, t, r.step)
+		}
+	}
+}
+
+// mayHave reports whether a step may be part of a version, which is 0 if it is not known.
+func (t *table) mayHave(s step, version uint64) bool {
+	return s.sequence == 0 || slices.ContainsFunc(t.sequences[s], func(l *lease) bool { return version == 0 || l.version <= version })
+}
+
+func certainOf(leases []*lease) *lease {
+	if i := slices.IndexFunc(leases, func(l *lease) bool { return l.certain }); i >= 0 {
+		return leases[i]
+	}
+	return nil
+}

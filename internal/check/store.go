@@ -1,0 +1,158 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+type object struct {
+	path     string
+	contents *objectRows
+	// run is the one that may have committed the object.
+	run *run
+}
+
+type objectRows struct {
+	at   stamp
+	rows []row
+}
+
+// A removal is a delete, or a read that found the object gone.
+type removal struct {
+	stamp
+	object *object
+	// at is the latest time at which the delete can have been sent.
+	at time.Duration
+}
+
+type inventory struct {
+	stamp
+	paths []string
+}
+
+// A need is a listing's claim on its files.
+type need struct {
+	read  *read
+	until time.Duration
+}
+
+func (c *Checker) object(path string) *object {
+	o := c.objects[path]
+	if o == nil {
+		o = &object{path: path}
+		c.objects[path] = o
+	}
+	return o
+}
+
+func (c *Checker) addObject(at stamp, e *Object) {
+	o := c.object(e.GetPath())
+	switch e.GetAccess() {
+	case Access_ACCESS_DELETE:
+		c.removals = append(c.removals, removal{at, o, at.sent})
+	case Access_ACCESS_MISSING:
+		c.removals = append(c.removals, removal{at, o, at.received})
+	case Access_ACCESS_PUT, Access_ACCESS_GET:
+		if len(e.GetRows()) == 0 {
+			return
+		}
+		rows := make([]row, len(e.GetRows()))
+		for i, r := range e.GetRows() {
+			rows[i] = row{string(r.GetKey()), r.GetValue(), r.GetTombstone()}
+		}
+		if o.contents == nil {
+			o.contents = &objectRows{at, rows}
+		} else if !slices.Equal(o.contents.rows, rows) {
+			c.violate(3, "object changed", by(o.contents.at, at), "%s has had two contents", o.path)
+		}
+	}
+}
+
+// needOf says how long a listing's files must stay: for the delete delay, and while an earlier pin is held.
+func (c *Checker) needOf(t *table, r *read) need {
+	until := c.earliest(deadline{r.sent, millis(c.settings.GetDeleteDelayMs())})
+	for _, l := range t.name.pins {
+		if l.granted.received < r.sent && l.expiry.from+l.expiry.after > until {
+			until = max(until, c.heldUntil(l))
+		}
+	}
+	return need{r, until}
+}
+
+// issuer returns the lease under whose prefix a path lies, or nil.
+func (c *Checker) issuer(path string) *lease {
+	folder := strings.LastIndexByte(path, '/') + 1
+	return c.byPrefix[path[:folder+strings.IndexByte(path[folder:], '-')+1]]
+}
+
+func (c *Checker) checkStore() {
+	for _, r := range c.removals {
+		c.verified("deletes")
+		c.checkRemoval(r)
+	}
+	for _, inv := range c.inventories {
+		c.checkInventory(inv)
+	}
+}
+
+func (c *Checker) checkRemoval(r removal) {
+	l, made := c.issuer(r.object.path), r.object.run
+	if l == nil {
+		c.violate(11, "foreign object deleted", by(r.stamp), "%s is under no lease's prefix", r.object.path)
+		return
+	}
+	if made == nil || !made.maker.certain && !made.maker.applied {
+		if r.at < c.heldUntil(l) {
+			c.violate(11, "open output deleted", by(l.lastOpen, r.stamp), "%s was deleted at %v, while %v could still commit it", r.object.path, r.at, l.token)
+		}
+		return
+	}
+	switch replaced := made.replacedFrom(); {
+	case r.at < replaced:
+		c.violate(11, "live file deleted", by(made.maker.result.first, r.stamp), "%s was deleted at %v, before anything replaced it", r.object.path, r.at)
+	case r.at < c.earliest(deadline{replaced, millis(c.settings.GetDeleteDelayMs())}):
+		c.violate(11, "deleted without the delay", by(r.stamp), "%s was deleted at most %v after it was replaced", r.object.path, r.at-replaced)
+	case r.at < made.readers.until:
+		c.violate(11, "listed file deleted", by(made.readers.read.stamp, r.stamp), "%s was deleted at %v, and a listing needs it until %v", r.object.path, r.at, made.readers.until)
+	}
+}
+
+// replacedFrom is the earliest time at which a committed run can have left its table.
+func (r *run) replacedFrom() time.Duration {
+	from := r.maker.table.dropSent
+	winner := certainOf(r.takers)
+	for _, l := range r.takers {
+		if l.result != nil && (winner == nil || l == winner) {
+			from = min(from, l.result.first.sent)
+		}
+	}
+	return from
+}
+
+func (c *Checker) checkInventory(inv inventory) {
+	stored := make(map[string]bool, len(inv.paths))
+	for _, path := range inv.paths {
+		c.verified("stored objects")
+		stored[path] = true
+		l := c.issuer(path)
+		if l == nil {
+			continue
+		}
+		if o := c.objects[path]; o == nil || o.run == nil || o.run.replacedBy != nil || l.table.dropped.answered() {
+			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
+		}
+	}
+	for _, l := range c.leaseOrder {
+		if !l.certain || l.kind == pin {
+			continue
+		}
+		for _, r := range l.result.runs {
+			for _, f := range r.files {
+				if !stored[f.object.path] && r.replacedFrom() == never {
+					c.violate(11, "live file missing", by(l.result.first, inv.stamp), "%s is live, and is not in the store", f.object.path)
+				}
+			}
+		}
+	}
+}
