@@ -1,0 +1,122 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// CreateTable makes a table. It also succeeds if the table exists with this very spec.
+func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
+	return unary(ctx, c, tampv1.TampClient.CreateTable, &tampv1.CreateTableRequest{Spec: spec})
+}
+
+// GetTable returns a table's spec, version and totals.
+func (c *Client) GetTable(ctx context.Context, table string) (*tampv1.Table, error) {
+	response, err := unary(ctx, c, tampv1.TampClient.GetTable, &tampv1.GetTableRequest{Table: table})
+	return response.GetTable(), err
+}
+
+// AlterTable changes a table's policy, or pauses or resumes its merging or deleting.
+func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	return unary(ctx, c, tampv1.TampClient.AlterTable, request)
+}
+
+// DropTable drops the table with this name and id.
+func (c *Client) DropTable(ctx context.Context, table string, id uint64) error {
+	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id})
+}
+
+// CancelJob ends a job and frees its inputs, quarantined ones too.
+func (c *Client) CancelJob(ctx context.Context, table string, job uint64) error {
+	return remove(ctx, c, tampv1.TampClient.CancelJob, &tampv1.CancelJobRequest{Table: table, Job: job})
+}
+
+// remove counts "not found" as success once a try has gone unanswered, since that try may have done it.
+func remove[Request any](ctx context.Context, c *Client, method unaryMethod[Request, tampv1.Table], request *Request) error {
+	unanswered := false
+	return c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
+		var reached peer.Peer // Stays empty if the call never left.
+		_, err := method(n, ctx, request, grpc.Peer(&reached))
+		refusal := refusalOf(err)
+		if unanswered && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND {
+			return nil
+		}
+		unanswered = unanswered || refusal == nil && reached.Addr != nil
+		return err
+	})
+}
+
+// ListTables returns the tables whose names start with prefix, by name.
+func (c *Client) ListTables(ctx context.Context, prefix string) ([]*tampv1.Table, error) {
+	var tables []*tampv1.Table
+	err := c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
+		tables = nil
+		return receiveAll(ctx, n.ListTables, &tampv1.ListTablesRequest{Prefix: prefix}, heard, func(part *tampv1.ListTablesResponse) error {
+			tables = append(tables, part.GetTables()...)
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(tables, func(a, b *tampv1.Table) int { return cmp.Compare(a.GetSpec().GetName(), b.GetSpec().GetName()) })
+	return tables, nil
+}
+
+// ListJobs returns jobs that are running, waiting or quarantined.
+func (c *Client) ListJobs(ctx context.Context, request *tampv1.ListJobsRequest) (*tampv1.ListJobsResponse, error) {
+	return unary(ctx, c, tampv1.TampClient.ListJobs, request)
+}
+
+// Configure changes the settings that are not zero, and returns them all.
+func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tampv1.Settings, error) {
+	return unary(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
+}
+
+// Status returns the view of any one node that answers. It needs no quorum, and it may be behind.
+func (c *Client) Status(ctx context.Context) (*tampv1.NodeStatus, error) {
+	return unary(ctx, c, tampv1.TampClient.Status, &tampv1.StatusRequest{})
+}
+
+// NodeStatus asks one node for its view, once. The address need not be among the client's.
+func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
+	return direct(ctx, c, address, tampv1.TampClient.Status, &tampv1.StatusRequest{})
+}
+
+// Override makes one recovering node go on without the members it waits for.
+// Acknowledged changes may be lost. It is tried once.
+func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
+	return direct(ctx, c, address, tampv1.TampClient.Override, &tampv1.OverrideRequest{})
+}
+
+// direct makes one try on one node.
+func direct[Request any](ctx context.Context, c *Client, address string, method unaryMethod[Request, tampv1.NodeStatus], request *Request) (*tampv1.NodeStatus, error) {
+	var n *node
+	if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.address == address }); i >= 0 {
+		n = c.nodes[i]
+	} else {
+		var err error
+		if n, err = c.config.dial(address); err != nil {
+			return nil, err
+		}
+		defer func() { _ = n.conn.Close() }()
+	}
+	response, err := method(n, ctx, request)
+	if refusal := refusalOf(err); refusal != nil {
+		return nil, fmt.Errorf("%s: %w", address, refusedError(refusal))
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, unknownError(ctx.Err(), n.trouble(errSilent))
+	}
+	if err != nil {
+		return nil, unknownError(n.trouble(err), nil)
+	}
+	return response, nil
+}

@@ -1,0 +1,197 @@
+// Package client talks to a Tamp cluster. It hides leases, retries and failover.
+//
+// Writers use [Client.BeginIngest], and readers [Client.Snapshot] or [Client.List]. Workers use package
+// worker, which is built on [Slot]. [Client.Send] and [Client.Do] give the raw calls.
+//
+// A call keeps trying, on any node, until it has an answer or its context ends. Its error then says which
+// of three things happened: [ErrUnknown], a [*RefusedError] or a [*VerdictError].
+//
+// A message that is given to the client, or got from it, must not be changed afterwards.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/quarrystone/tamp/internal/codec"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// maxAnswerBytes bounds one message from a node. A listing's runs and a job's inputs come whole.
+	maxAnswerBytes = 256 << 20
+	// A fixed flow-control window spares the pings with which gRPC would size it, one for each round trip.
+	windowBytes = 4 << 20
+)
+
+// Config says how to reach a cluster. Only Addresses is required.
+type Config struct {
+	// Addresses are nodes, as host:port. The client fails over among these and no others, so give them all.
+	Addresses []string
+	// InOrder tries Addresses in the order given. By default clients spread evenly over them.
+	InOrder bool
+	// DialOptions follow the client's own, so they can add TLS, credentials and interceptors.
+	DialOptions []grpc.DialOption
+	// Observe sees every call of the session as it is sent or resent, and every answer before it takes effect.
+	// It is called from several goroutines and must not block.
+	Observe func(Event)
+	// Logger is told when the client leaves a node. Nil logs nothing.
+	Logger *slog.Logger
+}
+
+// Event is a call on its way out or, if Answer is set, an answer on its way in.
+type Event struct {
+	Time time.Time
+	// Asked is when the call was first handed to the client, before any retry.
+	Asked   time.Time
+	Address string
+	// Session and Call.Id pair an answer with its call. Each resend has a new pair.
+	Session uint64
+	Call    *tampv1.Call
+	Answer  *tampv1.Answer
+}
+
+// Client is safe for concurrent use. One is enough for a process.
+type Client struct {
+	config Config
+	nodes  []*node // In the order in which to try them.
+	// preferred indexes the node that last served a plain call.
+	preferred atomic.Int64
+	session   *session
+	renewer   *renewer
+
+	ctx        context.Context // Ends at Close.
+	stop       context.CancelCauseFunc
+	background sync.WaitGroup
+}
+
+type node struct {
+	address string
+	conn    *grpc.ClientConn
+	tampv1.TampClient
+}
+
+// The clients of one process take the nodes in turn, from a random start.
+var (
+	firstTurn = rand.Uint64N(1 << 32)
+	turns     atomic.Uint64
+)
+
+// New returns a client. It connects when first used.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no addresses: give the host:port of at least one node")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Client{config: config}
+	c.ctx, c.stop = context.WithCancelCause(context.Background())
+	c.session = newSession(c)
+	c.renewer = &renewer{session: c.session, leases: map[*Lease]struct{}{}}
+	for _, address := range config.order() {
+		n, err := config.dial(address)
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	return c, nil
+}
+
+// Close ends every call with [ErrUnknown] and stops renewing. Leases that are still open expire.
+func (c *Client) Close() error {
+	c.stop(ErrClosed)
+	c.session.close()
+	c.background.Wait()
+	c.renewer.close()
+	for _, n := range c.nodes {
+		_ = n.conn.Close() // It fails only when closed twice.
+	}
+	return nil
+}
+
+// Door returns the address of the node that carries the session, or "" if none does just now.
+func (c *Client) Door() string { return c.session.door() }
+
+// order also shuffles the nodes after the first, so that a dead node's clients spread over the others.
+func (config Config) order() []string {
+	order := slices.Clone(config.Addresses)
+	if config.InOrder {
+		return order
+	}
+	first := (firstTurn + turns.Add(1)) % uint64(len(order))
+	order[0], order[first] = order[first], order[0]
+	rest := order[1:]
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return order
+}
+
+func (config Config) dial(address string) (*node, error) {
+	if address == "" {
+		return nil, errors.New("a node's address is empty: give it as host:port")
+	}
+	options := append([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		// gRPC's own backoff grows to two minutes, which would hide a node that has come back.
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+	}, config.DialOptions...)
+	conn, err := grpc.NewClient("passthrough:///"+address, options...)
+	if err != nil {
+		return nil, fmt.Errorf("address %q: %w", address, err)
+	}
+	return &node{address: address, conn: conn, TampClient: tampv1.NewTampClient(conn)}, nil
+}
+
+// roundPause is how long to hold back after this many failures in a row. Every node gets one prompt try.
+func (c *Client) roundPause(failures int, limit time.Duration) time.Duration {
+	rounds := failures / len(c.nodes)
+	if rounds == 0 {
+		return 0
+	}
+	return min(25*time.Millisecond<<min(rounds-1, 10), limit)
+}
+
+// restAfterRound sleeps each time that every node has failed once more. It reports whether ctx is still live.
+func (c *Client) restAfterRound(ctx context.Context, failures int) bool {
+	if failures%len(c.nodes) != 0 {
+		return ctx.Err() == nil
+	}
+	return sleep(ctx, c.roundPause(failures, 250*time.Millisecond))
+}
+
+// sleep reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// throttleWait adds up to a half to the time asked for, so that those refused together do not return together.
+func throttleWait(refusal *tampv1.Refusal) time.Duration {
+	wait := time.Duration(min(max(refusal.GetRetryAfterMs(), 10), 60_000)) * time.Millisecond
+	return wait + rand.N(wait/2)
+}
+
+func randomID() uint64 { return rand.Uint64() | 1 }

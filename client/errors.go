@@ -1,0 +1,102 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+var (
+	// ErrUnknown means that no answer came. The call may have taken effect, or may yet. Asking again is safe.
+	// The error also wraps the context's error or [ErrClosed].
+	ErrUnknown = errors.New("no answer from the cluster, so the outcome is unknown; asking again is safe")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("the client is closed")
+	// ErrLeaseLost is the cause of a lease's context when the cluster has said that the lease is closed.
+	ErrLeaseLost = errors.New("the lease is lost")
+	// ErrListingBroken means that a streamed listing broke off and its version of the table is gone.
+	ErrListingBroken = errors.New("the listing broke off and the table has changed since; discard it and list again")
+)
+
+// RefusedError means that the cluster did not carry out the call.
+type RefusedError struct {
+	Code   tampv1.RefusalCode
+	Reason string
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("refused (%s): %s", words(e.Code, "REFUSAL_CODE_"), e.Reason)
+}
+
+// IsRefused reports whether err is a refusal with this code.
+func IsRefused(err error, code tampv1.RefusalCode) bool {
+	refused, ok := errors.AsType[*RefusedError](err)
+	return ok && refused.Code == code
+}
+
+// VerdictError is a verdict other than committed or already committed.
+// All but "too old", which also matches [ErrUnknown], mean that this result was not applied.
+type VerdictError struct {
+	Kind   tampv1.VerdictKind
+	Reason string
+}
+
+func (e *VerdictError) Error() string {
+	text := "the verdict is " + words(e.Kind, "VERDICT_KIND_")
+	if e.Reason != "" {
+		text += ": " + e.Reason
+	}
+	return text
+}
+
+// Is makes a verdict that is too old to know count as an unknown outcome.
+func (e *VerdictError) Is(target error) bool {
+	return target == ErrUnknown && e.Kind == tampv1.VerdictKind_VERDICT_KIND_TOO_OLD
+}
+
+// IsVerdict reports whether err is a verdict of this kind.
+func IsVerdict(err error, kind tampv1.VerdictKind) bool {
+	verdict, ok := errors.AsType[*VerdictError](err)
+	return ok && verdict.Kind == kind
+}
+
+func words(enum fmt.Stringer, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(enum.String(), prefix)), "_", " ")
+}
+
+func refusedError(refusal *tampv1.Refusal) error {
+	return &RefusedError{Code: refusal.GetCode(), Reason: refusal.GetReason()}
+}
+
+// unknownError gives why the wait ended and, if there was one, the last trouble with a node.
+func unknownError(cause, trouble error) error {
+	if trouble == nil {
+		return fmt.Errorf("%w (%w)", ErrUnknown, cause)
+	}
+	return fmt.Errorf("%w (%w; last trouble: %s)", ErrUnknown, cause, trouble.Error())
+}
+
+// answerError is nil if the call was carried out. A nil answer means that the client was closed.
+func answerError(answer *tampv1.Answer) error {
+	switch {
+	case answer == nil:
+		return unknownError(ErrClosed, nil)
+	case answer.GetRefusal() != nil:
+		return refusedError(answer.GetRefusal())
+	}
+	return nil
+}
+
+// commitError is nil if the answer says that the result is in the table.
+func commitError(answer *tampv1.Answer) error {
+	if err := answerError(answer); err != nil {
+		return err
+	}
+	kind := answer.GetVerdict().GetKind()
+	if kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+		return nil
+	}
+	return &VerdictError{Kind: kind, Reason: answer.GetVerdict().GetReason()}
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Ingest is the right to add files to one table, once. Upload them to keys from [Lease.Path], then commit.
+// Never delete them, even after an error: Tamp collects whatever did not commit.
+type Ingest struct{ *Lease }
+
+// BeginIngest takes an ingest lease. It waits while the table or the cluster is throttling.
+// ctx bounds only that wait. Close the ingest when done.
+func (c *Client) BeginIngest(ctx context.Context, table string) (*Ingest, error) {
+	lease, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}})
+	if err != nil {
+		return nil, err
+	}
+	return &Ingest{lease}, nil
+}
+
+// Commit adds runs, oldest first, and returns the first version of the table that has them.
+// After [ErrUnknown], call it again with the same runs. After an invalid verdict the lease is still open.
+func (in *Ingest) Commit(ctx context.Context, runs ...*tampv1.Run) (version uint64, err error) {
+	return in.CommitSequence(ctx, "", 0, runs...)
+}
+
+// CommitSequence is Commit for a writer that may crash and replay its input. A producer's sequence starts
+// at 1 and rises by 1. If another ingest has committed this one, the error is a duplicate verdict, and
+// nothing was added. [Client.Sequence] says where to resume.
+func (in *Ingest) CommitSequence(ctx context.Context, producer string, sequence uint64, runs ...*tampv1.Run) (version uint64, err error) {
+	answer, err := in.client.insist(ctx, commitCall(&tampv1.CommitRequest{
+		Token: in.GetToken(), Runs: runs, Producer: producer, Sequence: sequence,
+	}))
+	if err == nil {
+		err = commitError(answer)
+	}
+	if err != nil {
+		return 0, err
+	}
+	in.drop(nil)
+	return answer.GetVerdict().GetVersion(), nil
+}
+
+// Close gives the lease up. After a commit it does nothing, and it cannot undo one whose outcome is unknown.
+func (in *Ingest) Close() { in.handBack() }
+
+// Sequence returns the last sequence that a producer committed to a table, or 0.
+func (c *Client) Sequence(ctx context.Context, table, producer string) (uint64, error) {
+	response, err := unary(ctx, c, tampv1.TampClient.GetTable, &tampv1.GetTableRequest{Table: table, Producer: producer})
+	return response.GetSequence(), err
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// InitOptions describe a new cluster. The zero value makes one shard on the client's addresses.
+type InitOptions struct {
+	// Names has one name for each of the client's addresses. The default is n1, n2 and so on.
+	Names []string
+	// PeerAddresses are where the members reach each other, if that is not where the client reaches them.
+	PeerAddresses []string
+	// Shards is 1 by default.
+	Shards uint32
+	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
+	Replicas uint32
+	Settings *tampv1.Settings
+}
+
+// Init makes a cluster whose members are the client's addresses, in the order given, and returns its genesis.
+//
+// It changes nothing unless every member answers, and is either empty or already has this genesis.
+// So it can be repeated, and finishes an init that was interrupted. A member that lost its disk is given
+// the genesis that the others have, and recovers from them.
+func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis, error) {
+	addresses := c.config.Addresses
+	genesis, err := options.genesis(addresses)
+	if err != nil {
+		return nil, err
+	}
+	var empty []int
+	founded := ""
+	for i, address := range addresses {
+		state, err := c.NodeStatus(ctx, address)
+		if err != nil {
+			return nil, fmt.Errorf("nothing was changed, because init needs every member to be up: %w", err)
+		}
+		has := state.GetGenesis()
+		switch {
+		case has == nil:
+			empty = append(empty, i)
+			continue
+		case founded == "":
+			if difference := differs(genesis, has); difference != "" {
+				return nil, conflict("%s is in a cluster with %s; repeat the first init's options, or use empty data folders", address, difference)
+			}
+			genesis, founded = has, address
+		case has.GetClusterId() != genesis.GetClusterId():
+			return nil, conflict("%s and %s are in different clusters; check the addresses", founded, address)
+		}
+		if state.GetId() != uint64(i+1) {
+			return nil, conflict("%s is member %d, but is given as member %d; check the addresses and their order", address, state.GetId(), i+1)
+		}
+	}
+	// In order, so that of two inits that race, the one that loses the first member stops there.
+	for _, i := range empty {
+		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1)}); err != nil {
+			return nil, fmt.Errorf("init is not finished; repeat it once this is put right: %w", err)
+		}
+	}
+	return genesis, nil
+}
+
+func conflict(format string, args ...any) error {
+	return &RefusedError{Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, Reason: fmt.Sprintf(format, args...)}
+}
+
+func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
+	n := len(addresses)
+	if len(o.Names) != 0 && len(o.Names) != n || len(o.PeerAddresses) != 0 && len(o.PeerAddresses) != n {
+		return nil, fmt.Errorf("there are %d addresses, %d names and %d peer addresses; give one for each member, or none", n, len(o.Names), len(o.PeerAddresses))
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(addresses)))) != n {
+		return nil, errors.New("an address is given twice; give each member once")
+	}
+	replicas := uint32(1)
+	if n == 5 {
+		replicas = 5
+	} else if n >= 3 {
+		replicas = 3
+	} else if n == 2 && o.Replicas == 0 {
+		return nil, errors.New("two members cannot survive the loss of either; give 1, 3 or 5, or ask for 1 replica")
+	}
+	genesis := &tampv1.Genesis{
+		ClusterId: randomID(), Incarnation: uint32(randomID()),
+		Shards: cmp.Or(o.Shards, 1), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
+	}
+	if len(o.PeerAddresses) != 0 {
+		addresses = o.PeerAddresses
+	}
+	for i, address := range addresses {
+		member := &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprintf("n%d", i+1), Address: address}
+		if len(o.Names) != 0 {
+			member.Name = o.Names[i]
+		}
+		genesis.Members = append(genesis.Members, member)
+	}
+	return genesis, nil
+}
+
+// differs names a way in which a genesis is not the one wanted. Settings left to their defaults match any.
+func differs(wanted, has *tampv1.Genesis) string {
+	settings := &tampv1.Settings{}
+	proto.Merge(settings, has.GetSettings())
+	before := proto.Clone(settings)
+	proto.Merge(settings, wanted.GetSettings())
+	switch {
+	case !slices.EqualFunc(wanted.GetMembers(), has.GetMembers(), func(a, b *tampv1.Member) bool { return proto.Equal(a, b) }):
+		return fmt.Sprintf("the members %v", has.GetMembers())
+	case wanted.GetShards() != has.GetShards() || wanted.GetReplicas() != has.GetReplicas():
+		return fmt.Sprintf("%d shards of %d replicas", has.GetShards(), has.GetReplicas())
+	case !proto.Equal(settings, before):
+		return fmt.Sprintf("the first settings {%v}", has.GetSettings())
+	}
+	return ""
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Snapshot is one version of a table, whose files are not deleted until it is closed.
+type Snapshot struct {
+	Table *tampv1.Table
+	// Runs are ordered by partition, then window, then oldest first.
+	Runs []*tampv1.Run
+	pin  *Lease
+}
+
+// Snapshot pins a table and lists it. ctx bounds only that. Close the snapshot when done.
+func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
+	pin, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}})
+	if err != nil {
+		return nil, err
+	}
+	listing, err := c.List(ctx, request)
+	if err != nil {
+		pin.handBack()
+		return nil, err
+	}
+	return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), pin: pin}, nil
+}
+
+// Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.
+// Files may be deleted from then on.
+func (s *Snapshot) Context() context.Context { return s.pin.Context() }
+
+// Close releases the pin.
+func (s *Snapshot) Close() { s.pin.handBack() }
+
+// List returns one version of a table, which includes everything acknowledged before the call.
+// It takes no pin, so its files are safe only for the cluster's delete delay.
+func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*tampv1.Listing, error) {
+	var whole *tampv1.Listing
+	err := c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
+		whole = nil
+		return receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+			if whole == nil {
+				whole = part
+			} else {
+				whole.Runs = append(whole.Runs, part.GetRuns()...)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return whole, nil
+}
+
+// ListParts is List for a table too large to hold. It calls visit with each part as it arrives, and stops at
+// visit's first error. The first part has the table. A listing that breaks off goes on through another node
+// if the table is still at that version, and otherwise ends with [ErrListingBroken].
+func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
+	var table *tampv1.Table
+	visited := 0
+	return c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
+		skip := visited
+		return receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+			if head := part.GetTable(); table == nil {
+				table = head
+			} else if head != nil {
+				if head.GetId() != table.GetId() || head.GetVersion() != table.GetVersion() {
+					return finalError{ErrListingBroken}
+				}
+				part.Table = nil
+			}
+			seen := min(skip, len(part.GetRuns()))
+			part.Runs, skip = part.GetRuns()[seen:], skip-seen
+			if part.GetTable() == nil && len(part.GetRuns()) == 0 {
+				return nil
+			}
+			visited += len(part.GetRuns())
+			if err := visit(part); err != nil {
+				return finalError{err}
+			}
+			return nil
+		})
+	})
+}
+
+// receiveAll makes a streaming call and passes on each response.
+func receiveAll[Request, Response any](
+	ctx context.Context,
+	open func(context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
+	request *Request, heard func(), each func(*Response) error,
+) error {
+	responses, err := open(ctx, request)
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := responses.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		heard()
+		if err := each(response); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Send sends calls in one frame, such as a commit and a poll, and returns at once. Their ids are ignored.
+// They are resent across failovers, but refusals are passed on as they are, and leases are not renewed.
+//
+// answered runs once for each call, with a nil answer if the client is closed first.
+// It holds up the answers behind it, so it must not block. It may call Send.
+func (c *Client) Send(answered func(*tampv1.Call, *tampv1.Answer), calls ...*tampv1.Call) {
+	asked := make([]*call, len(calls))
+	for i, request := range calls {
+		asked[i] = &call{request: request, answered: func(answer *tampv1.Answer) { answered(request, answer) }}
+	}
+	c.session.ask(asked...)
+}
+
+// Do is [Client.Send] for one call, and waits for its answer. Its only error is [ErrUnknown].
+// A poll that is given up is declined.
+func (c *Client) Do(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
+	return c.await(ctx, &call{request: request})
+}
+
+// Poll waits for a job. It returns nil if the request's wait ends first. The caller renews the lease.
+func (c *Client) Poll(ctx context.Context, request *tampv1.PollRequest) (*tampv1.Lease, error) {
+	answer, err := c.Do(ctx, pollCall(request))
+	if err != nil || answer.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
+		return nil, err
+	}
+	return answer.GetLease(), answerError(answer)
+}
+
+// Commit sends a result and returns its verdict, whatever that is.
+func (c *Client) Commit(ctx context.Context, request *tampv1.CommitRequest) (*tampv1.Verdict, error) {
+	answer, err := c.insist(ctx, commitCall(request))
+	return answer.GetVerdict(), err
+}
+
+// Renew renews a lease once and returns the verdict, whatever that is.
+func (c *Client) Renew(ctx context.Context, request *tampv1.RenewRequest) (*tampv1.Verdict, error) {
+	answer, err := c.insist(ctx, renewCall(request))
+	return answer.GetVerdict(), err
+}
+
+// Release closes a lease and returns the verdict, whatever that is.
+func (c *Client) Release(ctx context.Context, request *tampv1.ReleaseRequest) (*tampv1.Verdict, error) {
+	answer, err := c.insist(ctx, releaseCall(request))
+	return answer.GetVerdict(), err
+}
+
+// insist waits out throttling, and turns any other refusal into an error.
+func (c *Client) insist(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
+	answer, err := c.await(ctx, &call{request: request, patient: true})
+	if err != nil {
+		return nil, err
+	}
+	return answer, answerError(answer)
+}
+
+func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error) {
+	if ctx.Err() != nil {
+		return nil, unknownError(ctx.Err(), nil)
+	}
+	answers := make(chan *tampv1.Answer, 1)
+	asked.answered = func(answer *tampv1.Answer) { answers <- answer }
+	c.session.ask(asked)
+	var answer *tampv1.Answer
+	select {
+	case answer = <-answers:
+	case <-ctx.Done():
+		if c.session.cancel(asked, ignore) {
+			return nil, unknownError(ctx.Err(), c.session.whyWaiting(asked))
+		}
+		answer = <-answers
+	}
+	if answer == nil {
+		return nil, answerError(nil)
+	}
+	return answer, nil
+}
+
+func pollCall(request *tampv1.PollRequest) *tampv1.Call {
+	return &tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}
+}
+
+func commitCall(request *tampv1.CommitRequest) *tampv1.Call {
+	return &tampv1.Call{Request: &tampv1.Call_Commit{Commit: request}}
+}
+
+func renewCall(request *tampv1.RenewRequest) *tampv1.Call {
+	return &tampv1.Call{Request: &tampv1.Call_Renew{Renew: request}}
+}
+
+func releaseCall(request *tampv1.ReleaseRequest) *tampv1.Call {
+	return &tampv1.Call{Request: &tampv1.Call_Release{Release: request}}
+}

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A try makes a plain call on one node. A streaming one calls heard for each response.
+type try func(ctx context.Context, n *node, heard func()) error
+
+// A finalError from a try is returned to the caller as it is.
+type finalError struct{ error }
+
+type unaryMethod[Request, Response any] func(tampv1.TampClient, context.Context, *Request, ...grpc.CallOption) (*Response, error)
+
+func unary[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	var response *Response
+	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
+		response, err = method(n, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// retry makes a plain call on one node after another until one answers.
+func (c *Client) retry(ctx context.Context, call try) error {
+	var trouble error
+	patience := silenceLimit
+	at := int(c.preferred.Load())
+	for failures := 0; c.ctx.Err() == nil; {
+		n := c.nodes[at]
+		// Once every node has failed, one without a leader gets ever longer to find one.
+		linger := c.roundPause(failures, maxLinger)
+		alive, err := n.guard(ctx, call, patience, linger)
+		if final, ok := errors.AsType[finalError](err); ok {
+			return final.error
+		}
+		refusal := refusalOf(err)
+		switch {
+		case err == nil:
+			c.preferred.Store(int64(at))
+			return nil
+		case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
+			trouble = refusedError(refusal)
+			sleep(ctx, throttleWait(refusal))
+		case refusal != nil:
+			return refusedError(refusal)
+		case ctx.Err() != nil:
+		case !transient(err):
+			return unknownError(n.trouble(err), nil)
+		default:
+			if alive && errors.Is(err, errSilent) {
+				patience = min(2*patience, maxSilenceLimit) // Perhaps a large response on a slow link.
+			}
+			trouble = n.trouble(err)
+			failures++
+			at = (at + 1) % len(c.nodes)
+			c.restAfterRound(ctx, failures)
+		}
+		if ctx.Err() != nil {
+			return unknownError(ctx.Err(), trouble)
+		}
+	}
+	return unknownError(ErrClosed, trouble)
+}
+
+// guard makes one try, and ends it if the node falls silent or has no leader. A call that is answered within a
+// ping's interval costs one timer. A slower one has the node's status asked for beside it, which tells a slow
+// call from a dead node. alive is false if the node gave no sign of life in this try.
+func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration) (alive bool, err error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	var responses, statuses atomic.Int64
+	timer := time.AfterFunc(pingInterval, func() {
+		go func() {
+			for start := time.Now(); ctx.Err() == nil; sleep(ctx, pingInterval) {
+				if state, err := n.Status(ctx, &tampv1.StatusRequest{}); err == nil || refusalOf(err) != nil {
+					statuses.Add(1)
+					if err == nil && !state.GetReady() && responses.Load() == 0 && time.Since(start) >= linger {
+						end(errElsewhere)
+					}
+				}
+			}
+		}()
+		var signs int64
+		for silent := pingInterval; sleep(ctx, tick); silent += tick {
+			if now := responses.Load() + statuses.Load(); now != signs {
+				signs, silent = now, 0
+			} else if silent >= patience {
+				end(errSilent)
+			}
+		}
+	})
+	defer timer.Stop()
+	err = call(ctx, n, func() { responses.Add(1) })
+	if status.Code(err) == codes.Canceled && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return responses.Load()+statuses.Load() > 0, err
+}
+
+// transient reports whether another node, or a later try, may do better.
+func transient(err error) bool {
+	code := status.Code(err)
+	return errors.Is(err, errSilent) || errors.Is(err, errElsewhere) ||
+		code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Aborted || code == codes.Canceled
+}
+
+// refusalOf returns the refusal in a gRPC error, or nil.
+func refusalOf(err error) *tampv1.Refusal {
+	if err == nil {
+		return nil
+	}
+	state := status.Convert(err)
+	for _, detail := range state.Details() {
+		if refusal, ok := detail.(*tampv1.Refusal); ok {
+			return refusal
+		}
+	}
+	if state.Code() == codes.Unauthenticated || state.Code() == codes.PermissionDenied {
+		return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_DENIED, Reason: state.Message()}
+	}
+	return nil
+}

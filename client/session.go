@@ -1,0 +1,385 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// maxCallBytes keeps a frame under the 4 MiB at which a node would end the stream, and every call on it.
+	maxCallBytes = 3 << 20
+	// A frame takes no more calls once it has this much.
+	frameBytes = 512 << 10
+	// maxDeclined is how many polls one decline names.
+	maxDeclined = 256
+
+	// A call that a talking node has not answered is sent again after this long, then after twice as long, and so on.
+	resendAfter    = time.Second
+	maxResendAfter = 16 * time.Second
+	// A poll counts as lost this long after its wait should have ended.
+	pollGrace       = 2 * time.Second
+	defaultPollWait = 30 * time.Second
+	maxPollWait     = time.Minute
+)
+
+// A call is one request, from when it is asked until it is answered or given up, however often it is sent.
+type call struct {
+	request *tampv1.Call
+	// answered runs once, with no lock held, unless cancel returns true. It gets nil if the client is closed.
+	answered func(*tampv1.Answer)
+	// A patient call waits out throttling, and a patient poll lasts until it gets a job.
+	patient bool
+	asked   time.Time // Set only for an observer.
+
+	// The rest is guarded by session.mu.
+	over bool
+	// id is that of its latest copy on the present stream, or 0 if it is waiting to be sent.
+	id uint64
+	// waited counts the time since then during which the node was talking.
+	waited  time.Duration
+	resends int
+	// throttled is the last refusal that it waited out.
+	throttled *tampv1.Refusal
+}
+
+// A sending is one copy of a call on one stream.
+type sending struct {
+	call *call
+	wire *tampv1.Call
+}
+
+// A session keeps calls until they are answered, over as many streams as that takes.
+//
+// Invariant: a poll has at most one copy in sent, and a copy leaves sent either with its answer or with a
+// decline queued. So every job granted to this client is either handed to one caller or handed back.
+type session struct {
+	client *Client
+	wake   chan struct{} // Tells the sender that there is work.
+
+	mu      sync.Mutex
+	started bool
+	closed  bool
+	stream  *stream // Nil between streams.
+	lastID  uint64
+	queue   []*call
+	sent    map[uint64]sending
+	resting map[*call]time.Time // Throttled calls, and when each may go again.
+	trouble error               // Why the last stream ended, until a node serves again.
+}
+
+func newSession(c *Client) *session {
+	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}, resting: map[*call]time.Time{}}
+}
+
+// ask queues calls, which then leave in one frame unless they are large.
+func (s *session) ask(calls ...*call) {
+	if s.client.config.Observe != nil {
+		now := time.Now()
+		for _, c := range calls {
+			c.asked = now
+		}
+	}
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		finish(calls, nil)
+		return
+	}
+	if !s.started {
+		s.started = true
+		s.client.background.Go(s.run)
+		s.client.background.Go(func() { s.client.renewer.run(s.client.ctx) })
+	}
+	s.push(calls...)
+	s.mu.Unlock()
+}
+
+func (s *session) push(calls ...*call) {
+	if len(s.queue) == 0 {
+		s.signal()
+	}
+	s.queue = append(s.queue, calls...)
+}
+
+func (s *session) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// cancel gives a call up. It returns false if it is too late: the answer is being delivered.
+// If a poll has to be declined, declined runs when that is answered; otherwise it runs at once.
+func (s *session) cancel(c *call, declined func(*tampv1.Answer)) bool {
+	s.mu.Lock()
+	cancelled := !c.over
+	c.over = true
+	delete(s.resting, c)
+	if cancelled && c.id != 0 && c.request.GetPoll() != nil {
+		delete(s.sent, c.id)
+		s.push(declineCall(s.stream.nonce, []uint64{c.id}, declined))
+		s.mu.Unlock()
+		return true
+	}
+	s.mu.Unlock()
+	declined(nil)
+	return cancelled
+}
+
+// whyWaiting explains a call that was cancelled.
+func (s *session) whyWaiting(c *call) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.throttled != nil {
+		return refusedError(c.throttled)
+	}
+	return s.trouble
+}
+
+// take numbers the calls for the next frame of st.
+func (s *session) take(st *stream) (frame []sending) {
+	var oversized []*call
+	s.mu.Lock()
+	if s.stream != st {
+		s.mu.Unlock()
+		return nil
+	}
+	frame = make([]sending, 0, len(s.queue))
+	wires := make([]tampv1.Call, len(s.queue))
+	taken, bytes := 0, 0
+	for ; taken < len(s.queue) && bytes < frameBytes; taken++ {
+		c := s.queue[taken]
+		if c.over {
+			continue
+		}
+		size := c.request.SizeVT()
+		if size > maxCallBytes {
+			c.over = true
+			oversized = append(oversized, c)
+			continue
+		}
+		bytes += size
+		s.lastID++
+		c.id, c.waited = s.lastID, 0
+		wire := &wires[taken]
+		wire.Id, wire.Request = c.id, c.request.GetRequest()
+		s.sent[c.id] = sending{c, wire}
+		frame = append(frame, sending{c, wire})
+	}
+	if s.queue = slices.Delete(s.queue, 0, taken); len(s.queue) > 0 {
+		s.signal()
+	}
+	s.mu.Unlock()
+	for _, c := range oversized {
+		c.answered(&tampv1.Answer{Refusal: &tampv1.Refusal{
+			Code:   tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
+			Reason: fmt.Sprintf("the call has %d bytes and the limit is %d; commit fewer files at once", c.request.SizeVT(), maxCallBytes),
+		}})
+	}
+	return frame
+}
+
+// An arrival is an answer and what to do about it.
+type arrival struct {
+	sending
+	answer *tampv1.Answer
+	final  bool
+}
+
+// match pairs answers with their calls, and appends them to arrivals.
+func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival) []arrival {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream != st {
+		return arrivals // Its polls have been declined, and its other calls will be asked again.
+	}
+	for _, answer := range answers {
+		sent, known := s.sent[answer.GetId()]
+		delete(s.sent, answer.GetId())
+		final := known && !sent.call.over && !s.retry(sent.call, answer)
+		if final {
+			sent.call.over = true
+		} else if token := answer.GetLease().GetToken(); token != nil {
+			s.push(&call{request: releaseCall(&tampv1.ReleaseRequest{Token: token}), answered: ignore})
+		}
+		if known {
+			arrivals = append(arrivals, arrival{sent, answer, final})
+		}
+	}
+	return arrivals
+}
+
+// retry reports whether the answer only means that c has to go again, and arranges that.
+func (s *session) retry(c *call, answer *tampv1.Answer) bool {
+	code := answer.GetRefusal().GetCode()
+	throttled := code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
+	if !c.patient || !throttled && code != tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
+		return false
+	}
+	if c.id != answer.GetId() {
+		return true // A later copy is on its way.
+	}
+	c.id = 0
+	if throttled {
+		c.throttled = answer.GetRefusal()
+		s.resting[c] = time.Now().Add(throttleWait(c.throttled))
+	} else {
+		s.push(c)
+	}
+	return true
+}
+
+// age runs once a tick while the node is talking. It sends again what seems lost, and what has rested.
+func (s *session) age(st *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for c, until := range s.resting {
+		if now.After(until) {
+			delete(s.resting, c)
+			s.push(c)
+		}
+	}
+	var lost []uint64
+	for id, sent := range s.sent {
+		c := sent.call
+		if c.id == id || c.over {
+			c.waited += tick
+		}
+		switch {
+		case c.over:
+			// Kept for a while, so that an observer sees what became of it.
+			if c.waited > 2*maxResendAfter {
+				delete(s.sent, id)
+			}
+		case c.id == id && c.waited > c.allowance():
+			lost = append(lost, id)
+		}
+	}
+	s.requeue(st, lost)
+}
+
+func (c *call) allowance() time.Duration {
+	poll := c.request.GetPoll()
+	switch {
+	case poll == nil:
+		return min(resendAfter<<min(c.resends, 8), maxResendAfter)
+	case poll.GetWaitMs() == 0:
+		return defaultPollWait + pollGrace
+	}
+	return time.Duration(min(poll.GetWaitMs(), uint64(maxPollWait.Milliseconds())))*time.Millisecond + pollGrace
+}
+
+// requeue puts the calls with these ids at the head of the queue, in their first order, behind declines of
+// the polls among them. An earlier copy of any other call may still bring its answer.
+func (s *session) requeue(st *stream, ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	slices.Sort(ids)
+	var polls []uint64
+	var declines, again []*call
+	for _, id := range ids {
+		c := s.sent[id].call
+		if c.request.GetPoll() != nil {
+			polls = append(polls, id)
+			delete(s.sent, id)
+		}
+		c.id = 0
+		c.resends++
+		again = append(again, c)
+	}
+	for chunk := range slices.Chunk(polls, maxDeclined) {
+		declines = append(declines, declineCall(st.nonce, chunk, ignore))
+	}
+	s.queue = slices.Concat(declines, again, s.queue)
+	s.signal()
+}
+
+// attach lets calls flow on st, whose node has answered.
+func (s *session) attach(st *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stream = st
+	s.signal()
+}
+
+// detach takes back what st left unanswered.
+func (s *session) detach(st *stream, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stream, s.trouble = nil, why
+	var ids []uint64
+	for id, sent := range s.sent {
+		if sent.call.id == id && !sent.call.over {
+			ids = append(ids, id)
+		}
+	}
+	s.requeue(st, ids)
+	clear(s.sent)
+	// Calls that were given up must not pile up while no node takes the queue.
+	s.queue = slices.DeleteFunc(s.queue, func(c *call) bool { return c.over })
+}
+
+func (s *session) setTrouble(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trouble = err
+}
+
+func (s *session) door() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream == nil {
+		return ""
+	}
+	return s.stream.node.address
+}
+
+func (s *session) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.answerAll(nil)
+}
+
+// answerAll ends every call that is waiting.
+func (s *session) answerAll(answer *tampv1.Answer) {
+	s.mu.Lock()
+	all := s.queue
+	for _, sent := range s.sent {
+		all = append(all, sent.call)
+	}
+	for c := range s.resting {
+		all = append(all, c)
+	}
+	var open []*call
+	for _, c := range all {
+		if !c.over {
+			c.over = true
+			open = append(open, c)
+		}
+	}
+	s.queue = nil
+	clear(s.sent)
+	clear(s.resting)
+	s.mu.Unlock()
+	finish(open, answer)
+}
+
+func finish(calls []*call, answer *tampv1.Answer) {
+	for _, c := range calls {
+		c.answered(answer)
+	}
+}
+
+func ignore(*tampv1.Answer) {}
+
+func declineCall(session uint64, polls []uint64, answered func(*tampv1.Answer)) *call {
+	decline := &tampv1.DeclineRequest{Session: session, Polls: polls}
+	return &call{request: &tampv1.Call{Request: &tampv1.Call_Decline{Decline: decline}}, answered: answered, patient: true}
+}

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// maxReasonBytes keeps a release within the cluster's limit, so that a long error cannot get it refused.
+const maxReasonBytes = 1000
+
+// Slot takes jobs one after another. A result and the next poll leave in one frame, and so share a log write.
+// Most programs want package worker instead. Only Close may be called while another method runs.
+type Slot struct {
+	client  *Client
+	poll    *tampv1.Call
+	settled func(lease *Lease, version uint64, err error)
+	answers chan *tampv1.Answer
+	deliver func(*tampv1.Answer)
+
+	mu   sync.Mutex
+	held *Lease // The attempt that has neither a result nor a release yet.
+	// owed counts the results, releases and declines that have no answer yet.
+	owed int
+	paid chan struct{} // Closed when owed falls to 0, if Close is waiting.
+}
+
+// NewSlot returns a slot that polls with this request.
+//
+// settled is told of each result: the table's version, or why it did not commit. An attempt whose result is
+// invalid or refused has by then been released as failed. settled must not block.
+func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
+	s := &Slot{client: c, poll: pollCall(poll), settled: settled, answers: make(chan *tampv1.Answer, 1)}
+	s.deliver = func(answer *tampv1.Answer) { s.answers <- answer }
+	return s
+}
+
+// Next waits for a job, for as long as ctx lasts. The lease's context also ends with ctx.
+// Each lease must be followed by Commit, Release or Close.
+func (s *Slot) Next(ctx context.Context) (*Lease, error) { return s.next(ctx) }
+
+// Commit sends the result of the slot's attempt, and fills in its token. Then it is like Next: it waits for
+// the next job, not for the verdict. The result is sent even if ctx has ended.
+func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease, error) {
+	lease := s.finish()
+	if lease == nil {
+		return s.next(ctx)
+	}
+	result.Token = lease.GetToken()
+	return s.next(ctx, &call{request: commitCall(result), patient: true, answered: func(answer *tampv1.Answer) {
+		err := commitError(answer)
+		lease.drop(nil)
+		if err != nil && (answer.GetRefusal() != nil || IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID)) {
+			s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}, s.pay)
+		} else {
+			defer s.pay(nil)
+		}
+		s.settled(lease, answer.GetVerdict().GetVersion(), err)
+	}})
+}
+
+// Release gives up the slot's attempt, and fills in the request's token. It does not wait.
+func (s *Slot) Release(request *tampv1.ReleaseRequest) {
+	lease := s.finish()
+	if lease == nil {
+		return
+	}
+	if lease.drop(nil) {
+		s.release(lease.Lease, request, s.pay)
+	} else {
+		s.pay(nil)
+	}
+}
+
+// Close hands back the slot's attempt, if it has one, and waits until all that the slot sent is answered.
+// First end the context of a waiting Next or Commit.
+func (s *Slot) Close(ctx context.Context) error {
+	s.Release(&tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
+	s.mu.Lock()
+	if s.owed == 0 {
+		s.mu.Unlock()
+		return nil
+	}
+	if s.paid == nil {
+		s.paid = make(chan struct{})
+	}
+	paid := s.paid
+	s.mu.Unlock()
+	select {
+	case <-paid:
+		return nil
+	case <-ctx.Done():
+		return unknownError(ctx.Err(), nil)
+	}
+}
+
+// next sends a poll, behind the result if there is one.
+func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
+	session := s.client.session
+	if err := ctx.Err(); err != nil {
+		session.ask(result...)
+		return nil, err
+	}
+	poll := &call{request: s.poll, patient: true, answered: s.deliver}
+	session.ask(append(result, poll)...)
+	var answer *tampv1.Answer
+	select {
+	case answer = <-s.answers:
+	case <-ctx.Done():
+		s.owe()
+		if session.cancel(poll, s.pay) {
+			return nil, ctx.Err()
+		}
+		answer = <-s.answers
+	}
+	if err := answerError(answer); err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil {
+		s.owe()
+		s.release(answer.GetLease(), &tampv1.ReleaseRequest{}, s.pay)
+		return nil, err
+	}
+	lease := s.client.hold(ctx, answer.GetLease())
+	s.mu.Lock()
+	s.held = lease
+	s.mu.Unlock()
+	return lease, nil
+}
+
+func (s *Slot) release(lease *tampv1.Lease, request *tampv1.ReleaseRequest, answered func(*tampv1.Answer)) {
+	request.Token = lease.GetToken()
+	request.Reason = strings.ToValidUTF8(request.GetReason()[:min(len(request.GetReason()), maxReasonBytes)], "?")
+	s.client.session.ask(&call{request: releaseCall(request), patient: true, answered: answered})
+}
+
+// finish takes the slot's attempt, if it has one. The caller then owes an answer for it.
+func (s *Slot) finish() *Lease {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lease := s.held
+	if lease != nil {
+		s.held = nil
+		s.owed++
+	}
+	return lease
+}
+
+func (s *Slot) owe() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed++
+}
+
+func (s *Slot) pay(*tampv1.Answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed--; s.owed == 0 && s.paid != nil {
+		close(s.paid)
+		s.paid = nil
+	}
+}

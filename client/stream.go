@@ -1,0 +1,243 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Time on a stream is counted in ticks that were handled, not read from a clock. A process that was paused
+// or starved misses its ticks, and so does not blame the node for the gap.
+const (
+	tick         = 50 * time.Millisecond
+	pingInterval = 250 * time.Millisecond
+	// silenceLimit is how long a node may say nothing.
+	silenceLimit = time.Second
+	// On a slow link a large message looks like silence, so the limit doubles, up to this, while
+	// one node after another falls silent soon after it was reached.
+	maxSilenceLimit = 64 * time.Second
+	// After this long without a gap, the limit is back at its start.
+	calmSpell = 10 * time.Second
+	// maxLinger is the longest stay on a node that says "elsewhere", when they all do.
+	maxLinger = time.Second
+)
+
+var (
+	errSilent    = errors.New("the node is silent")
+	errElsewhere = errors.New("the node cannot reach a leader")
+)
+
+// A stream is the session's stay on one node. It carries calls only once the node has answered a ping,
+// so a dead node costs no declines, and a large call is not queued behind its own earlier copies.
+type stream struct {
+	session *session
+	node    *node
+	nonce   uint64
+	end     context.CancelCauseFunc
+	ping    chan struct{}
+	// stay is set while "elsewhere" is no reason to leave.
+	stay      atomic.Bool
+	heard     atomic.Bool // Since the last tick.
+	reached   atomic.Bool // Ever.
+	elsewhere atomic.Bool // In the last response.
+}
+
+// A route is what one stream teaches the next.
+type route struct {
+	// failures counts streams in a row that did not serve for long.
+	failures     int
+	silenceLimit time.Duration
+}
+
+// run moves from node to node until the client is closed.
+func (s *session) run() {
+	c := s.client
+	r := route{silenceLimit: silenceLimit}
+	for i := 0; ; i++ {
+		n := c.nodes[i%len(c.nodes)]
+		err := s.visit(n, &r)
+		if c.ctx.Err() != nil {
+			return
+		}
+		if r.failures < len(c.nodes) {
+			c.config.Logger.Info("leaving a node", "address", n.address, "cause", err)
+		}
+		r.failures++
+		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+			s.answerAll(&tampv1.Answer{Refusal: refusalOf(err)})
+		}
+		if !errors.Is(err, errElsewhere) && !c.restAfterRound(c.ctx, r.failures) {
+			return
+		}
+	}
+}
+
+// visit runs one stream and returns why it ended.
+func (s *session) visit(n *node, r *route) error {
+	c := s.client
+	ctx, end := context.WithCancelCause(c.ctx)
+	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1)}
+	linger := c.roundPause(r.failures, maxLinger)
+	st.stay.Store(linger > 0 || len(c.nodes) == 1)
+
+	var pumps sync.WaitGroup
+	pumps.Go(func() {
+		rpc, err := n.Session(ctx)
+		if err != nil {
+			end(err)
+			return
+		}
+		pumps.Go(func() { st.send(ctx, rpc) })
+		end(st.receive(rpc))
+	})
+	st.watch(ctx, r, linger)
+	pumps.Wait()
+	err := context.Cause(ctx)
+	s.detach(st, n.trouble(err))
+	return err
+}
+
+func (n *node) trouble(err error) error {
+	return fmt.Errorf("%s: %s", n.address, status.Convert(err).Message())
+}
+
+// watch keeps the stream's time until it ends.
+func (st *stream) watch(ctx context.Context, r *route, linger time.Duration) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var age, silent, calm time.Duration
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		age, silent, calm = age+tick, silent+tick, calm+tick
+		if st.heard.Swap(false) {
+			silent = 0
+		}
+		if age%pingInterval == 0 {
+			select {
+			case st.ping <- struct{}{}:
+			default:
+			}
+		}
+		if age >= linger && len(st.session.client.nodes) > 1 {
+			st.stay.Store(false)
+		}
+		if st.reached.Load() && silent < 2*pingInterval {
+			st.session.age(st)
+			if age > silenceLimit && !st.elsewhere.Load() {
+				r.failures = 0
+			}
+		}
+		if silent >= silenceLimit {
+			calm = 0
+		} else if calm >= calmSpell {
+			r.silenceLimit = silenceLimit
+		}
+		if r.givesUp(st.reached.Load(), age, silent) {
+			st.end(errSilent)
+		}
+	}
+}
+
+// givesUp reports whether a stream of this age has been silent for too long.
+func (r *route) givesUp(reached bool, age, silent time.Duration) bool {
+	if !reached {
+		return silent >= silenceLimit // Only a ping is in transit.
+	}
+	if silent < r.silenceLimit {
+		return false
+	}
+	if age-silent < 2*silenceLimit {
+		r.silenceLimit = min(2*r.silenceLimit, maxSilenceLimit)
+	}
+	return true
+}
+
+type sessionRPC = grpc.BidiStreamingClient[tampv1.SessionRequest, tampv1.SessionResponse]
+
+// send writes frames until the stream ends. When a write fails, receive learns the cause.
+func (st *stream) send(ctx context.Context, rpc sessionRPC) {
+	s := st.session
+	if rpc.Send(&tampv1.SessionRequest{Session: st.nonce}) != nil {
+		return
+	}
+	for {
+		request := &tampv1.SessionRequest{}
+		select {
+		case <-ctx.Done():
+			return
+		case <-st.ping:
+		case <-s.wake:
+			// The first slot that a response woke has woken us. Let the others run, so that they share the frame.
+			runtime.Gosched()
+			frame := s.take(st)
+			if len(frame) == 0 {
+				continue
+			}
+			request.Calls = make([]*tampv1.Call, len(frame))
+			for i, sent := range frame {
+				request.Calls[i] = sent.wire
+				st.observe(sent, nil)
+			}
+		}
+		if rpc.Send(request) != nil {
+			return
+		}
+	}
+}
+
+// receive delivers answers, and returns why the stream should end.
+func (st *stream) receive(rpc sessionRPC) error {
+	s := st.session
+	var arrivals []arrival
+	for {
+		response, err := rpc.Recv()
+		if err != nil {
+			return err
+		}
+		st.heard.Store(true)
+		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])
+		for _, a := range arrivals {
+			st.observe(a.sending, a.answer)
+			if a.final {
+				a.call.answered(a.answer)
+			}
+		}
+		clear(arrivals)
+
+		elsewhere := response.GetElsewhere()
+		if elsewhere && !st.stay.Load() {
+			return errElsewhere
+		}
+		first := !st.reached.Swap(true)
+		if first {
+			s.attach(st)
+		}
+		if changed := st.elsewhere.Swap(elsewhere) != elsewhere; changed || first {
+			var trouble error
+			if elsewhere {
+				trouble = st.node.trouble(errElsewhere)
+			}
+			s.setTrouble(trouble)
+		}
+	}
+}
+
+func (st *stream) observe(sent sending, answer *tampv1.Answer) {
+	if observe := st.session.client.config.Observe; observe != nil {
+		observe(Event{Time: time.Now(), Asked: sent.call.asked, Address: st.node.address, Session: st.nonce, Call: sent.wire, Answer: answer})
+	}
+}

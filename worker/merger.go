@@ -1,0 +1,57 @@
+package worker
+
+import (
+	"context"
+	"io"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Merger is the plug for a file format. Slots call it concurrently.
+type Merger interface {
+	// Merge replaces a job's runs by one run. It must return soon after ctx ends.
+	//
+	// It returns a [*BadInputError] for a file that it cannot decode, and passes on the task's errors.
+	// Any other error, or a panic, fails this attempt. It never deletes anything, even its own outputs.
+	Merge(ctx context.Context, task *Task) (Result, error)
+}
+
+// MergerFunc makes a function a [Merger].
+type MergerFunc func(ctx context.Context, task *Task) (Result, error)
+
+// Merge implements [Merger].
+func (f MergerFunc) Merge(ctx context.Context, task *Task) (Result, error) { return f(ctx, task) }
+
+// Result is what a merge made. Input rows must equal output rows plus drops, by count and by digest.
+type Result struct {
+	// Files are key-disjoint and in key order. There may be none.
+	Files []*tampv1.File
+	// Drops are counted as each row is discarded, never worked out from totals. Nil means none.
+	Drops *tampv1.Drops
+}
+
+// Store is what a worker needs of an object store. It is used concurrently.
+type Store interface {
+	// Get streams length bytes of an object, from offset. length is above 0.
+	//
+	// If the object does not exist, the error from Get or from Read matches [io/fs.ErrNotExist]. If it ends before
+	// the range does, Read gives what there is, then [io.EOF]. Any other error means that the store did not serve.
+	Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error)
+	// Put stores an object of this size, durably. It may seek to try again.
+	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
+}
+
+// BadInputError says that an input is missing or damaged. A file that two workers report is quarantined.
+type BadInputError struct {
+	Path string
+	Err  error
+}
+
+func (e *BadInputError) Error() string { return "bad input " + e.Path + ": " + e.Err.Error() }
+func (e *BadInputError) Unwrap() error { return e.Err }
+
+// StoreDownError says that the object store did not serve. It costs the job no attempt, and the worker backs off.
+type StoreDownError struct{ Err error }
+
+func (e *StoreDownError) Error() string { return "the object store did not serve: " + e.Err.Error() }
+func (e *StoreDownError) Unwrap() error { return e.Err }

@@ -1,0 +1,156 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Task is one attempt at a job, as a [Merger] sees it. Its methods are safe for concurrent use.
+// Their transfers count as progress, and their errors say whether the input or the store is at fault.
+type Task struct {
+	// Job has the input runs, oldest first.
+	Job   *tampv1.Job
+	Table *tampv1.TableSpec
+
+	prefix   string
+	store    Store
+	progress interface{ Progress() }
+	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
+	outage atomic.Pointer[StoreDownError]
+}
+
+// NewTask makes a task outside [Run]: to test a merger, or to write an ingest's files with the same code.
+// progress, such as a *client.Ingest, may be nil.
+func NewTask(lease *tampv1.Lease, store Store, progress interface{ Progress() }) *Task {
+	return &Task{Job: lease.GetJob(), Table: lease.GetTable(), prefix: lease.GetPrefix(), store: store, progress: progress}
+}
+
+// Progress says that work is going on. A merger calls it if it may go minutes without a transfer.
+func (t *Task) Progress() {
+	if t.progress != nil {
+		t.progress.Progress()
+	}
+}
+
+// Path returns the object key of an output. The name may have letters, digits, '.', '_' and '-'.
+func (t *Task) Path(name string) string { return t.prefix + name }
+
+// Open streams a whole input.
+func (t *Task) Open(ctx context.Context, file *tampv1.File) (io.ReadCloser, error) {
+	return t.OpenRange(ctx, file, 0, int64(file.GetBytes()))
+}
+
+// OpenRange streams part of an input. The range must lie within the file's declared size.
+func (t *Task) OpenRange(ctx context.Context, file *tampv1.File, offset, length int64) (io.ReadCloser, error) {
+	if offset < 0 || length < 0 || uint64(offset)+uint64(length) > file.GetBytes() {
+		return nil, &BadInputError{file.GetPath(), fmt.Errorf("%d bytes at offset %d lie outside its %d bytes", length, offset, file.GetBytes())}
+	}
+	in := &input{task: t, ctx: ctx, path: file.GetPath(), left: length}
+	if length == 0 {
+		return io.NopCloser(in), nil
+	}
+	if t.store == nil {
+		return nil, errNoStore
+	}
+	var err error
+	if in.body, err = t.store.Get(ctx, in.path, offset, length); err != nil {
+		return nil, in.blame(err)
+	}
+	return in, nil
+}
+
+// ReaderAt gives random access to an input. Each read is one request to the store.
+func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReader {
+	return io.NewSectionReader(rangeReader{t, ctx, file}, 0, int64(file.GetBytes()))
+}
+
+// Upload stores an output that is already at hand. It returns a file with its path and size, for the caller
+// to complete.
+func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
+	if t.store == nil {
+		return nil, errNoStore
+	}
+	path := t.Path(name)
+	if err := t.store.Put(ctx, path, upload{body, t}, size); err != nil {
+		return nil, t.storeDown(ctx, err)
+	}
+	return &tampv1.File{Path: path, Bytes: uint64(size)}, nil
+}
+
+var errNoStore = errors.New("this worker has no object store; set Config.Store")
+
+// storeDown blames the store, unless the transfer was called off.
+func (t *Task) storeDown(ctx context.Context, err error) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return err
+	}
+	down := &StoreDownError{err}
+	t.outage.CompareAndSwap(nil, down)
+	return down
+}
+
+type input struct {
+	task *Task
+	ctx  context.Context
+	path string
+	body io.ReadCloser
+	left int64
+}
+
+func (in *input) Read(p []byte) (int, error) {
+	if in.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := in.body.Read(p[:min(int64(len(p)), in.left)])
+	if n > 0 {
+		in.left -= int64(n)
+		in.task.Progress()
+	}
+	if err == nil || in.left == 0 {
+		return n, nil
+	}
+	return n, in.blame(err)
+}
+
+func (in *input) Close() error { return in.body.Close() }
+
+func (in *input) blame(err error) error {
+	switch {
+	case err == io.EOF: //nolint:errorlint // A wrapped EOF is a connection that broke, not an object that ended.
+		return &BadInputError{in.path, errors.New("the object is shorter than its declared size")}
+	case errors.Is(err, fs.ErrNotExist):
+		return &BadInputError{in.path, err}
+	}
+	return in.task.storeDown(in.ctx, err)
+}
+
+type rangeReader struct {
+	task *Task
+	ctx  context.Context
+	file *tampv1.File
+}
+
+func (r rangeReader) ReadAt(p []byte, offset int64) (int, error) {
+	body, err := r.task.OpenRange(r.ctx, r.file, offset, int64(len(p)))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = body.Close() }()
+	return io.ReadFull(body, p)
+}
+
+type upload struct {
+	io.ReadSeeker
+	task *Task
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.task.Progress()
+	return u.ReadSeeker.Read(p)
+}

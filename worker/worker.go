@@ -1,0 +1,205 @@
+// Package worker runs merge jobs for a Tamp cluster. [Run] polls, keeps leases and commits.
+// A [Merger] does the rest, for one file format.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// pollWait also bounds how long a lost poll idles its slot.
+	pollWait = 10 * time.Second
+	// At shutdown, mergers get this long to return. Then their jobs are handed back without them.
+	mergerGrace = 2 * time.Second
+	// After that, verdicts and releases get this long.
+	verdictGrace = 5 * time.Second
+)
+
+// Config describes a worker. Only Mergers is required.
+type Config struct {
+	// Mergers are by format. The worker gets jobs of these formats only.
+	Mergers map[string]Merger
+	// Store may be nil if no merger reads or writes through its task.
+	Store Store
+	// Slots is how many jobs run at once. The default is the number of cores.
+	Slots int
+	// Name tells this worker from all others, in status and in reports of bad files.
+	// The default is the host's name, the process id and a random suffix.
+	Name string
+	// Build is shown beside a failing job, to tell a bad release from a bad file.
+	Build string
+	// Logger is told of failures. The default is slog's.
+	Logger *slog.Logger
+	// Settled, if set, is told how each attempt ended: with a nil error if it committed.
+	// It is called concurrently and must not block.
+	Settled func(lease *tampv1.Lease, err error)
+}
+
+type worker struct {
+	Config
+	gate gate
+}
+
+// Run takes and runs jobs until ctx ends. Then it declines its polls, hands running jobs back, waits a few
+// seconds at most for the verdicts of finished ones, and returns nil. It rides out any outage of the cluster
+// or the store. It returns an error if the cluster refuses its polls, or if the client is closed.
+func Run(ctx context.Context, c *client.Client, config Config) error {
+	if len(config.Mergers) == 0 {
+		return errors.New("the worker has no mergers; give one for each format that it should merge")
+	}
+	if config.Slots < 0 {
+		return fmt.Errorf("the worker has %d slots; give 1 or more", config.Slots)
+	}
+	w := &worker{Config: config}
+	w.Logger = cmp.Or(w.Logger, slog.Default())
+	poll := &tampv1.PollRequest{
+		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
+		WaitMs: uint64(pollWait.Milliseconds()),
+	}
+
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var serving sync.WaitGroup
+	slots := make([]*client.Slot, cmp.Or(w.Slots, runtime.GOMAXPROCS(0)))
+	for i := range slots {
+		slots[i] = c.NewSlot(poll, w.judged)
+		serving.Go(func() { stop(w.serve(running, slots[i])) })
+	}
+	<-running.Done()
+	failed := ctx.Err() == nil
+	w.shutDown(&serving, slots)
+	if failed {
+		return fmt.Errorf("the worker cannot poll: %w", context.Cause(running))
+	}
+	return nil
+}
+
+func defaultName() string {
+	host, _ := os.Hostname() // The rest is enough to tell workers apart.
+	return fmt.Sprintf("%.64s-%d-%04x", host, os.Getpid(), rand.N(1<<16))
+}
+
+// serve runs one slot until a poll fails.
+func (w *worker) serve(ctx context.Context, slot *client.Slot) error {
+	// With a context of its own, a slot shares no lock with the others for each job.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lease, err := slot.Next(ctx)
+	for err == nil {
+		result, failure := w.attempt(lease)
+		if failure != nil {
+			w.giveUp(slot, lease, failure)
+			w.gate.wait(ctx)
+			lease, err = slot.Next(ctx)
+			continue
+		}
+		if w.gate.open() {
+			w.Logger.Info("the object store serves again")
+		}
+		commit := &tampv1.CommitRequest{Drops: result.Drops}
+		if len(result.Files) > 0 {
+			commit.Runs = []*tampv1.Run{{Files: result.Files}}
+		}
+		lease, err = slot.Commit(ctx, commit)
+	}
+	return err
+}
+
+func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
+	merger := w.Mergers[lease.GetTable().GetFormat()]
+	if merger == nil {
+		return Result{}, fmt.Errorf("this worker has no merger for the format %q", lease.GetTable().GetFormat())
+	}
+	task := NewTask(lease.Lease, w.Store, lease)
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())
+		}
+		if outage := task.outage.Load(); err != nil && outage != nil {
+			err = outage
+		}
+	}()
+	result, err = merger.Merge(lease.Context(), task)
+	if err == nil && slices.Contains(result.Files, nil) {
+		err = errors.New("the merger returned a nil file")
+	}
+	return result, err
+}
+
+// giveUp releases a failed attempt with the cause that decides what it costs the job.
+func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
+	release := &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}
+	if ended := context.Cause(lease.Context()); ended != nil {
+		// Whatever the merger made of being interrupted, neither the job nor its files are at fault.
+		err, release = ended, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK}
+		if errors.Is(ended, client.ErrLeaseLost) {
+			w.warn("attempt given up", lease, err)
+		}
+	} else if _, down := errors.AsType[*StoreDownError](err); down {
+		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+		if w.gate.close() {
+			w.warn("holding back until the object store serves", lease, err)
+		}
+	} else {
+		if bad, ok := errors.AsType[*BadInputError](err); ok {
+			release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.Path
+		}
+		w.warn("attempt failed", lease, err)
+	}
+	slot.Release(release)
+	if w.Settled != nil {
+		w.Settled(lease.Lease, err)
+	}
+}
+
+func (w *worker) judged(lease *client.Lease, _ uint64, err error) {
+	if err != nil {
+		w.warn("result not acknowledged", lease, err)
+	}
+	if w.Settled != nil {
+		w.Settled(lease.Lease, err)
+	}
+}
+
+func (w *worker) warn(message string, lease *client.Lease, err error) {
+	w.Logger.Warn(message, "table", lease.GetTable().GetName(), "job", lease.GetJob().GetId(), "attempt", lease.GetJob().GetAttempt(), "cause", err)
+}
+
+func (w *worker) shutDown(serving *sync.WaitGroup, slots []*client.Slot) {
+	returned := make(chan struct{})
+	go func() {
+		serving.Wait()
+		close(returned)
+	}()
+	select {
+	case <-returned:
+	case <-time.After(mergerGrace):
+		w.Logger.Warn("a merger is ignoring the shutdown; handing its job back without it")
+	}
+	for _, slot := range slots {
+		slot.Release(&tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), verdictGrace)
+	defer cancel()
+	for _, slot := range slots {
+		if err := slot.Close(ctx); err != nil {
+			w.Logger.Warn("stopping without the cluster's answers; open leases will expire", "cause", err)
+			return
+		}
+	}
+}
