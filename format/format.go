@@ -1,0 +1,75 @@
+// Package format merges, scans and writes runs of sorted files. A file format supplies a Reader and
+// a Writer; the merge rules, the checks on inputs and the splitting of outputs are here, once.
+package format
+
+import (
+	"io"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Row is a key with a value or with a tombstone. Keys sort as bytes.
+type Row struct {
+	Key, Value []byte
+	// Deleted marks a tombstone, which has no value. Append-only tables have none.
+	Deleted bool
+}
+
+// Hash is what the row adds to a file's digest. Digests are stored, so it must never change.
+func (r *Row) Hash() uint64 {
+	h := xxhash.Sum64(r.Key)
+	if !r.Deleted {
+		h += bits.RotateLeft64(xxhash.Sum64(r.Value), 31)
+	}
+	// Without a step that is not linear, a sum would not notice two rows trading values.
+	hi, lo := bits.Mul64(h, 0x9e3779b97f4a7c15)
+	return hi ^ lo
+}
+
+// Format is a kind of file.
+type Format interface {
+	// Name is the TableSpec.format that it serves.
+	Name() string
+	// Codec returns the means to read and write one table's files, for one merge, scan or ingest.
+	Codec(table *tampv1.TableSpec) (Codec, error)
+}
+
+// Codec makes readers and writers. NewReader may be called concurrently.
+type Codec interface {
+	NewReader(file io.ReaderAt, size int64) (Reader, error)
+	NewWriter(file io.Writer) (Writer, error)
+	// Extension ends the name of each file written, as in ".sst".
+	Extension() string
+}
+
+// A Learner is a Codec whose outputs take their shape, such as their columns, from the inputs.
+// A merge shows it every input, oldest first, before it makes a writer.
+type Learner interface {
+	Codec
+	Learn(file io.ReaderAt, size int64) error
+}
+
+// Reader gives one file's rows in the order in which they are stored. An error or a panic marks the
+// file as damaged, unless the store had failed.
+type Reader interface {
+	// Next sets row, whose bytes are valid until the next call. It returns io.EOF after the last.
+	Next(row *Row) error
+	Close() error
+}
+
+// Writer writes one file. Keys arrive in order, and repeat only in an append-only table.
+type Writer interface {
+	// Add must not keep the row's bytes.
+	Add(row *Row) error
+	// Size estimates the file's bytes if it ended now.
+	Size() uint64
+	// Close writes the rest of the file. It is called after a failure too.
+	Close() error
+}
+
+func appendOnly(table *tampv1.TableSpec) bool {
+	return table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+}

@@ -1,0 +1,146 @@
+package format
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// survive turns a format's panic into its error. Damaged bytes must cost one attempt, not a worker.
+func survive(err *error) {
+	if p := recover(); p != nil {
+		*err = fmt.Errorf("reading it caused a panic: %v", p)
+	}
+}
+
+// cursor reads one run, a file at a time, and checks each file against what the catalog says of it.
+type cursor struct {
+	*source
+	// files are those not yet opened.
+	files []*tampv1.File
+	// row is the current one, unless done.
+	row  Row
+	hash uint64
+	done bool
+
+	in           *object
+	reader       Reader
+	rows, digest uint64
+	// lastKey is a copy of the current row's key, once started.
+	lastKey []byte
+	started bool
+}
+
+// source is what the cursors of one merge share.
+type source struct {
+	ctx        context.Context
+	task       *worker.Task
+	codec      Codec
+	appendOnly bool
+}
+
+func (c *cursor) next() error {
+	for {
+		if c.in == nil {
+			if c.done = len(c.files) == 0; c.done {
+				return nil
+			}
+			in, err := openObject(c.ctx, c.task, c.files[0])
+			if err != nil {
+				return err
+			}
+			c.in, c.files, c.rows, c.digest = in, c.files[1:], 0, 0
+		}
+		more, err := c.read()
+		if err != nil {
+			return c.in.blame(err)
+		}
+		if more {
+			return nil
+		}
+		c.close()
+	}
+}
+
+func (c *cursor) read() (more bool, err error) {
+	defer survive(&err)
+	file := c.in.file
+	if c.reader == nil {
+		reader, err := c.codec.NewReader(c.in, c.in.size)
+		if err != nil {
+			return false, err
+		}
+		c.reader = reader
+	}
+	if err := c.reader.Next(&c.row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
+		return false, c.checkEnd()
+	} else if err != nil {
+		return false, err
+	}
+	c.rows++
+	switch order := bytes.Compare(c.row.Key, c.lastKey); {
+	case c.started && order < 0:
+		return false, fmt.Errorf("row %d is out of key order", c.rows)
+	case c.started && order == 0 && !c.appendOnly:
+		return false, fmt.Errorf("row %d repeats a key, in a newest-wins table", c.rows)
+	case c.row.Deleted && c.appendOnly:
+		return false, fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows)
+	case c.rows == 1 && bytes.Compare(c.row.Key, file.MinKey) < 0:
+		return false, errors.New("its first key is below its declared range")
+	case c.rows > file.Rows:
+		return false, fmt.Errorf("it has more than its declared %d rows", file.Rows)
+	}
+	c.lastKey, c.started = append(c.lastKey[:0], c.row.Key...), true
+	c.hash = c.row.Hash()
+	c.digest += c.hash
+	return true, nil
+}
+
+func (c *cursor) checkEnd() error {
+	switch file := c.in.file; {
+	case c.rows != file.Rows:
+		return fmt.Errorf("it has %d rows, not its declared %d", c.rows, file.Rows)
+	case c.rows > 0 && bytes.Compare(c.lastKey, file.MaxKey) > 0:
+		return errors.New("its last key is above its declared range")
+	case file.Digest != nil && c.digest != *file.Digest:
+		return fmt.Errorf("its rows have digest %016x, not its declared %016x", c.digest, *file.Digest)
+	}
+	return nil
+}
+
+// close ignores errors, since nothing that was read depends on them.
+func (c *cursor) close() {
+	defer survive(new(error))
+	in, reader := c.in, c.reader
+	c.in, c.reader = nil, nil
+	if in != nil {
+		defer in.close()
+	}
+	if reader != nil {
+		_ = reader.Close()
+	}
+}
+
+// teach shows a learner one file of the run.
+func (c *cursor) teach(learner Learner, file *tampv1.File) (err error) {
+	in := c.in
+	if in == nil || in.file != file {
+		if in, err = openObject(c.ctx, c.task, file); err != nil {
+			return err
+		}
+		defer in.close()
+	}
+	func() {
+		defer survive(&err)
+		err = learner.Learn(in, in.size)
+	}()
+	if err != nil {
+		return in.blame(err)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// RunWriter uploads sorted rows as runs, and starts a new file at the table's target size. Equal
+// keys stay in one file. After an error it takes no more rows.
+type RunWriter struct {
+	ctx         context.Context
+	task        *worker.Task
+	codec       Codec
+	appendOnly  bool
+	targetBytes uint64
+	// named counts the files of all runs, so that no name is used twice.
+	named int
+	err   error
+
+	// files are the run's so far. The last is being written if out is set, and its MaxKey is then the last key added.
+	files  []*tampv1.File
+	out    *worker.Output
+	writer Writer
+}
+
+// NewRunWriter returns a writer of files under a task's lease. For an ingest, make the task with
+// worker.NewTask. Use one RunWriter for all of a lease's runs, and call Close.
+func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter, error) {
+	codec, err := codecFor(f, task.Table)
+	if err != nil {
+		return nil, err
+	}
+	return &RunWriter{
+		ctx: ctx, task: task, codec: codec, appendOnly: appendOnly(task.Table),
+		targetBytes: cmp.Or(task.Table.GetPolicy().GetTargetFileBytes(), math.MaxUint64),
+	}, nil
+}
+
+// Add appends a row to the run. Keys must rise; in an append-only table they may also repeat.
+func (w *RunWriter) Add(row *Row) error {
+	if w.err == nil {
+		w.err = w.add(row)
+	}
+	return w.err
+}
+
+func (w *RunWriter) add(row *Row) error {
+	if row.Deleted && w.appendOnly {
+		return fmt.Errorf("cannot delete key %.80q: the table is append only", row.Key)
+	}
+	if w.out != nil {
+		last := w.files[len(w.files)-1].MaxKey
+		order := bytes.Compare(row.Key, last)
+		if order < 0 || order == 0 && !w.appendOnly {
+			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", row.Key, last)
+		}
+		if order > 0 && w.writer.Size() >= w.targetBytes {
+			if err := w.endFile(); err != nil {
+				return err
+			}
+		}
+	}
+	if w.out == nil {
+		if err := w.startFile(row.Key); err != nil {
+			return err
+		}
+	}
+	if err := w.writer.Add(row); err != nil {
+		return err
+	}
+	file := w.files[len(w.files)-1]
+	file.Rows++
+	file.MaxKey = append(file.MaxKey[:0], row.Key...)
+	*file.Digest += row.Hash()
+	return nil
+}
+
+func (w *RunWriter) startFile(key []byte) (err error) {
+	out := w.task.Create(strconv.Itoa(w.named) + w.codec.Extension())
+	w.named++
+	if w.writer, err = w.codec.NewWriter(out); err != nil {
+		out.Close()
+		return err
+	}
+	w.out = out
+	w.files = append(w.files, &tampv1.File{MinKey: bytes.Clone(key), Digest: new(uint64)})
+	return nil
+}
+
+func (w *RunWriter) endFile() error {
+	out, file := w.out, w.files[len(w.files)-1]
+	w.out = nil
+	defer out.Close()
+	if err := w.writer.Close(); err != nil {
+		return err
+	}
+	stored, err := out.Finish(w.ctx)
+	file.Path, file.Bytes = stored.GetPath(), stored.GetBytes()
+	return err
+}
+
+// EndRun returns the run's files once all are in the store. A later Add starts another run.
+func (w *RunWriter) EndRun() ([]*tampv1.File, error) {
+	if w.err == nil && w.out != nil {
+		w.err = w.endFile()
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	files := w.files
+	w.files = nil
+	return files, nil
+}
+
+// WriteRun uploads rows in any order as one run, and leaves them as they are. Of rows with the same
+// key, a newest-wins table gets only the last.
+func (w *RunWriter) WriteRun(rows []Row) ([]*tampv1.File, error) {
+	byKey := func(a, b Row) int { return bytes.Compare(a.Key, b.Key) }
+	if !slices.IsSortedFunc(rows, byKey) {
+		rows = slices.SortedStableFunc(slices.Values(rows), byKey)
+	}
+	for i := range rows {
+		if !w.appendOnly && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key) {
+			continue
+		}
+		if err := w.Add(&rows[i]); err != nil {
+			return nil, err
+		}
+	}
+	return w.EndRun()
+}
+
+var errClosed = errors.New("the run writer is closed")
+
+// Close abandons the file that is being written, if any. Files already uploaded are left for the
+// commit, or for the collector.
+func (w *RunWriter) Close() {
+	if w.out != nil {
+		_ = w.writer.Close()
+		w.out.Close()
+		w.out = nil
+	}
+	w.err = errClosed
+}
+
+func codecFor(f Format, table *tampv1.TableSpec) (Codec, error) {
+	if f.Name() != table.GetFormat() {
+		return nil, fmt.Errorf("table %q has format %q, not %q", table.GetName(), table.GetFormat(), f.Name())
+	}
+	return f.Codec(table)
+}
