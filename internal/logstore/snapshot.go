@@ -1,0 +1,129 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	snapshotMagic  = "TAMPSNAP"
+	snapshotSuffix = ".snapshot"
+)
+
+// ErrBadSource marks a failed Receive that is not this disk's fault.
+var ErrBadSource = errors.New("the snapshot did not arrive intact")
+
+// Decoder turns a snapshot's content into state.
+type Decoder func(io.Reader) (any, error)
+
+// Snapshots is one shard's snapshot files. Its methods are safe for concurrent use.
+type Snapshots struct {
+	fs  vfs.FS
+	dir string
+}
+
+// Snapshots returns the snapshot files of a shard whose log has been opened.
+func (f *Folder) Snapshots(shard uint32) Snapshots {
+	return Snapshots{fs: f.fs, dir: f.shardDir(shard)}
+}
+
+func (s Snapshots) path(file uint64) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%016x%s", file, snapshotSuffix))
+}
+
+// Save durably writes a new file and returns its size.
+func (s Snapshots) Save(file uint64, state io.WriterTo) (uint64, error) {
+	err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return writeFramed(w, snapshotMagic, state) })
+	if err != nil {
+		return 0, err
+	}
+	info, err := s.fs.Stat(s.path(file))
+	if err != nil {
+		return 0, err
+	}
+	return uint64(info.Size()), nil
+}
+
+// Load verifies and decodes a file.
+func (s Snapshots) Load(file uint64, decode Decoder) (any, error) {
+	r, err := s.fs.Open(s.path(file), vfs.SequentialReadsOption)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, corrupt("%w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	state, err := decodeSnapshot(r, decode)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", s.path(file), err)
+	}
+	return state, nil
+}
+
+// decodeSnapshot does not count the decoder's refusal of verified bytes as corruption. They are what
+// was written, perhaps by a newer build, and a peer's copy would be no better.
+func decodeSnapshot(r io.Reader, decode Decoder) (state any, err error) {
+	err = readFramed(r, snapshotMagic, func(content io.Reader) (err error) {
+		state, err = decode(content)
+		return err
+	})
+	return state, err
+}
+
+// Send copies a file to w, verifying it on the way.
+func (s Snapshots) Send(file uint64, w io.Writer) error {
+	r, err := s.fs.Open(s.path(file), vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return readFramed(io.TeeReader(r, w), snapshotMagic, func(io.Reader) error { return nil })
+}
+
+// Receive durably stores what another member's Send wrote as a new file, and decodes it meanwhile.
+func (s Snapshots) Receive(file uint64, r io.Reader, decode Decoder) (state any, err error) {
+	err = writeAtomically(s.fs, s.path(file), func(w io.Writer) error {
+		disk := &watchedWriter{w: w}
+		state, err = decodeSnapshot(io.TeeReader(r, disk), decode)
+		if err != nil && disk.err == nil {
+			return fmt.Errorf("%w: %w", ErrBadSource, err)
+		}
+		return disk.err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+type watchedWriter struct {
+	w   io.Writer
+	err error
+}
+
+func (w *watchedWriter) Write(p []byte) (n int, err error) {
+	if w.err == nil {
+		n, w.err = w.w.Write(p)
+	}
+	return n, w.err
+}
+
+// Delete removes a file. Copies that have begun go on.
+func (s Snapshots) Delete(file uint64) error { return s.fs.Remove(s.path(file)) }
+
+// KeepOnly removes every other file, finished or not. Nothing may be saved or received meanwhile.
+func (s Snapshots) KeepOnly(file uint64) error {
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if path := s.fs.PathJoin(s.dir, name); strings.Contains(name, snapshotSuffix) && path != s.path(file) {
+			err = errors.Join(err, s.fs.Remove(path))
+		}
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	tickEvery = 25 * time.Millisecond
+	// Past this, messages from other machines are dropped as the network might drop them.
+	maxMailboxMessages = 8192
+)
+
+// An event runs on its machine's goroutine.
+type event func(now time.Duration)
+
+// A machine is a door or a shard, as its loop sees it.
+type machine interface {
+	tick(now time.Duration)
+	// advance acts on the events just delivered, and reports whether work remains.
+	advance(now time.Duration) (more bool)
+}
+
+// A mailbox carries events to one machine, in order.
+type mailbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	events []event
+}
+
+func newMailbox() *mailbox { return &mailbox{wake: make(chan struct{}, 1)} }
+
+// post adds an event that must not be lost. Its sender bounds how many are waiting.
+func (m *mailbox) post(e event) { m.add(e, false) }
+
+// offer adds a message that its sender repeats if need be.
+func (m *mailbox) offer(e event) { m.add(e, true) }
+
+func (m *mailbox) add(e event, droppable bool) {
+	m.mu.Lock()
+	waiting := len(m.events)
+	if !droppable || waiting < maxMailboxMessages {
+		m.events = append(m.events, e)
+	}
+	m.mu.Unlock()
+	if waiting == 0 {
+		select {
+		case m.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// run drives a machine until stop closes. Whatever arrives during one round is the next round's batch.
+func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target machine) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	var batch []event
+	for {
+		ticked := false
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+			ticked = true
+		case <-m.wake:
+		}
+		m.mu.Lock()
+		batch, m.events = m.events, batch[:0]
+		m.mu.Unlock()
+
+		// Events go before the tick: a heartbeat that has arrived must not be counted as missing.
+		now := clock()
+		for _, e := range batch {
+			e(now)
+		}
+		clear(batch)
+		if ticked {
+			target.tick(now)
+		}
+		if target.advance(now) {
+			select {
+			case m.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}

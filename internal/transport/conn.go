@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// sharedConn is dialled on first use, and again after each drop. gRPC would take 10 s or more to
+// notice by itself that a connection has gone silent.
+type sharedConn struct {
+	dial func() (*grpc.ClientConn, error)
+
+	mu     sync.Mutex
+	conn   *grpc.ClientConn
+	closed bool
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (s *sharedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	conn, err := s.get()
+	if err != nil {
+		return err
+	}
+	return conn.Invoke(ctx, method, request, reply, options...)
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (s *sharedConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	conn, err := s.get()
+	if err != nil {
+		return nil, err
+	}
+	return conn.NewStream(ctx, desc, method, options...)
+}
+
+func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil, status.Error(codes.Unavailable, "this node is shutting down; try another")
+	}
+	if s.conn == nil {
+		s.conn, err = s.dial()
+	}
+	return s.conn, err
+}
+
+func (s *sharedConn) drop() {
+	s.mu.Lock()
+	conn := s.conn
+	s.conn = nil
+	s.mu.Unlock()
+	if conn != nil {
+		_ = conn.Close() // It fails only if closed before.
+	}
+}
+
+func (s *sharedConn) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.drop()
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	maxChunkBytes = 1 << 20
+	// A copy ends when the donor has sent nothing for this long.
+	copyPatience = 5 * time.Second
+	joinTimeout  = time.Second
+)
+
+// CopySnapshot streams a member's snapshot file to consume, over a connection of its own.
+func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32, file uint64, consume func(io.Reader) error) error {
+	p := t.peers[from]
+	if p == nil {
+		return fmt.Errorf("member %d is not a peer", from)
+	}
+	conn, err := p.dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stall := time.AfterFunc(copyPatience, cancel)
+	defer stall.Stop()
+	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, &wire.CopySnapshotRequest{Greeting: p.greeting, Shard: shard, File: file})
+	if err != nil {
+		return err
+	}
+	return consume(&chunkReader{stream: stream, stall: stall})
+}
+
+type chunkReader struct {
+	stream wire.Peer_CopySnapshotClient
+	// It runs only while waiting for the donor: a slow disk on this side is no reason to start again.
+	stall  *time.Timer
+	unread []byte
+}
+
+func (r *chunkReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		r.stall.Reset(copyPatience)
+		chunk, err := r.stream.Recv()
+		if !r.stall.Stop() {
+			return 0, errors.New("the donor has stopped sending")
+		}
+		if err != nil {
+			return 0, err
+		}
+		r.unread = chunk.Data
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// CopySnapshot implements wire.PeerServer.
+func (s *Service) CopySnapshot(request *wire.CopySnapshotRequest, stream wire.Peer_CopySnapshotServer) error {
+	if err := s.check(request.Greeting); err != nil {
+		return err
+	}
+	if err := s.receiver.CopySnapshot(request.Shard, request.File, chunkWriter{stream}); err != nil {
+		return status.Errorf(codes.Unavailable, "the donor cannot send its snapshot: %v", err)
+	}
+	return nil
+}
+
+type chunkWriter struct{ stream wire.Peer_CopySnapshotServer }
+
+func (w chunkWriter) Write(p []byte) (int, error) {
+	for sent := 0; sent < len(p); sent += maxChunkBytes {
+		// Send has copied the bytes by the time it returns.
+		if err := w.stream.Send(&wire.Chunk{Data: p[sent:min(sent+maxChunkBytes, len(p))]}); err != nil {
+			return sent, err
+		}
+	}
+	return len(p), nil
+}
+
+// Join asks the node at an address about its peer of the given name.
+func Join(ctx context.Context, address, name string, options []grpc.DialOption) (*wire.JoinResponse, error) {
+	conn, err := dial(address, options)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	return wire.NewPeerClient(conn).Join(ctx, &wire.JoinRequest{Name: name})
+}

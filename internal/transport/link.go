@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	// A message that would pass this is dropped.
+	maxQueuedBytes = 64 << 20
+	// Counted for each message, so that small ones are bounded too.
+	messageOverheadBytes = 128
+	// A parcel holds this much, or one larger message. Small parcels keep receipts coming on a slow link.
+	maxParcelBytes = 256 << 10
+
+	pingEvery = 200 * time.Millisecond
+	// A connection is dropped after this many pings in a row with no receipt. Counting pings, and not
+	// time, keeps this process's own pauses from being blamed on the peer.
+	maxSilentPings = 5
+
+	minRedialWait = 10 * time.Millisecond
+	maxRedialWait = 200 * time.Millisecond
+)
+
+var errSilent = errors.New("no reply for a second")
+
+// A link is one lane to one peer: a queue, and a stream that is redialled for ever.
+type link struct {
+	peer   *peer
+	lane   wire.Lane
+	logger *slog.Logger
+	wake   chan struct{}
+	redial chan struct{}
+
+	mu          sync.Mutex
+	queue       []*wire.Parcel
+	queuedBytes int
+	lastBytes   int // Of the queue's last parcel.
+}
+
+func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
+	return &link{peer: p, lane: lane, logger: logger, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
+}
+
+// enqueue has add put one message of the given size into a waiting parcel.
+func (l *link) enqueue(size int, add func(*wire.Parcel)) {
+	size += messageOverheadBytes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queuedBytes+size > maxQueuedBytes {
+		return
+	}
+	if len(l.queue) == 0 || l.lastBytes+size > maxParcelBytes {
+		l.queue, l.lastBytes = append(l.queue, &wire.Parcel{}), 0
+		signal(l.wake)
+	}
+	add(l.queue[len(l.queue)-1])
+	l.lastBytes += size
+	l.queuedBytes += size
+}
+
+func (l *link) take() []*wire.Parcel {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	parcels := l.queue
+	l.queue, l.queuedBytes = nil, 0
+	return parcels
+}
+
+// run keeps the link connected until ctx ends. It calls failed after each lost connection or attempt.
+func (l *link) run(ctx context.Context, failed func()) {
+	wait, reported := minRedialWait, ""
+	for {
+		err := l.connect(ctx, func() {
+			if reported != "" {
+				l.logger.Info("peer is reachable")
+			}
+			wait, reported = minRedialWait, ""
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		failed()
+		l.take() // What waited out a failure is stale.
+		// One line for each kind of failure, not for each attempt.
+		if kind := status.Code(err).String(); kind != reported {
+			reported = kind
+			l.logger.Warn("peer is unreachable; redialling", "cause", status.Convert(err).Message())
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.redial:
+		case <-time.After(wait):
+		}
+		wait = min(2*wait, maxRedialWait)
+	}
+}
+
+// connect dials, and sends until the connection fails or falls silent.
+func (l *link) connect(ctx context.Context, accepted func()) error {
+	conn, err := l.peer.dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+
+	var silentPings atomic.Int32
+	wg.Go(func() { cancel(l.watch(ctx, &silentPings)) })
+	stream, err := wire.NewPeerClient(conn).Carry(ctx)
+	if err == nil {
+		// A failed Send says only EOF. Recv has the cause.
+		_ = stream.Send(&wire.Parcel{Greeting: l.peer.greeting, Lane: l.lane})
+		_, err = stream.Recv()
+	}
+	if err == nil {
+		accepted()
+		wg.Go(func() { l.send(ctx, stream) })
+	}
+	for err == nil {
+		silentPings.Store(0)
+		_, err = stream.Recv()
+	}
+	cancel(err)
+	return context.Cause(ctx)
+}
+
+func (l *link) watch(ctx context.Context, silentPings *atomic.Int32) error {
+	ticker := time.NewTicker(pingEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if silentPings.Add(1) > maxSilentPings {
+			return errSilent
+		}
+		l.enqueue(0, func(*wire.Parcel) {})
+	}
+}
+
+func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
+	for {
+		for _, parcel := range l.take() {
+			if stream.Send(parcel) != nil {
+				return
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+	}
+}
