@@ -106,7 +106,7 @@ func direct[Request any](ctx context.Context, c *Client, address string, method 
 		if n, err = c.config.dial(address); err != nil {
 			return nil, err
 		}
-		defer func() { _ = n.conn.Close() }()
+		defer n.conn.Close()
 	}
 	response, err := method(n, ctx, request)
 	if refusal := refusalOf(err); refusal != nil {

@@ -82,11 +82,12 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 		return nil, errors.New("an address is given twice; give each member once")
 	}
 	replicas := uint32(1)
-	if n == 5 {
+	switch {
+	case n == 5:
 		replicas = 5
-	} else if n >= 3 {
+	case n >= 3:
 		replicas = 3
-	} else if n == 2 && o.Replicas == 0 {
+	case n == 2 && o.Replicas == 0:
 		return nil, errors.New("two members cannot survive the loss of either; give 1, 3 or 5, or ask for 1 replica")
 	}
 	genesis := &tampv1.Genesis{

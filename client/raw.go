@@ -73,7 +73,7 @@ func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error)
 	case answer = <-answers:
 	case <-ctx.Done():
 		if c.session.cancel(asked, ignore) {
-			return nil, unknownError(ctx.Err(), c.session.whyWaiting(asked))
+			return nil, c.session.cancelledError(asked, ctx.Err())
 		}
 		answer = <-answers
 	}

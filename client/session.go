@@ -130,14 +130,17 @@ func (s *session) cancel(c *call, declined func(*tampv1.Answer)) bool {
 	return cancelled
 }
 
-// whyWaiting explains a call that was cancelled.
-func (s *session) whyWaiting(c *call) error {
+// cancelledError says what is known of a call that was cancelled.
+func (s *session) cancelledError(c *call, cause error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.throttled != nil {
-		return refusedError(c.throttled)
+	switch {
+	case c.throttled == nil:
+		return unknownError(cause, s.trouble)
+	case c.id == 0 && c.resends == 0: // Every copy was refused.
+		return fmt.Errorf("%w (%w)", refusedError(c.throttled), cause)
 	}
-	return s.trouble
+	return unknownError(cause, refusedError(c.throttled))
 }
 
 // take numbers the calls for the next frame of st.

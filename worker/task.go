@@ -141,7 +141,7 @@ func (r rangeReader) ReadAt(p []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = body.Close() }()
+	defer body.Close()
 	return io.ReadFull(body, p)
 }
 

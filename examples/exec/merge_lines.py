@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""A Tamp merger for files of sorted text lines. It needs only the standard library.
+
+A row is "KEY<tab>VALUE" and a newline. A row with a key alone deletes that key.
+Rows are in byte order of their keys. docs/exec.md describes the job and the result.
+"""
+
+import base64
+import hashlib
+import heapq
+import itertools
+import json
+import sys
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple, TypedDict
+
+
+class Input(TypedDict):
+    path: str
+    rows: int
+
+
+class Run(TypedDict):
+    files: list[Input]
+
+
+class Job(TypedDict):
+    protocol: int
+    merge_rule: str
+    may_drop_tombstones: bool
+    target_file_bytes: int
+    runs: list[Run]
+    output_dir: str
+
+
+class Output(TypedDict):
+    name: str
+    rows: int
+    min_key: str
+    max_key: str
+    digest: str
+
+
+class Row(NamedTuple):
+    key: bytes
+    line: bytes
+
+
+@dataclass
+class Drops:
+    overwritten: int = 0
+    tombstones: int = 0
+    digest: int = 0
+
+
+@dataclass
+class BadInput(Exception):
+    path: str
+    reason: str
+
+
+def add_hash(digest: int, row: Row) -> int:
+    """A digest is the sum of its rows' hashes. The table's writer must hash the same way."""
+    return (digest + int.from_bytes(hashlib.sha256(row.line).digest()[:8], "big")) % 2**64
+
+
+def read_run(run: Run) -> Iterator[Row]:
+    for file in run["files"]:
+        rows, last = 0, b""
+        with open(file["path"], "rb") as lines:
+            for rows, line in enumerate(lines, 1):
+                key = line[:-1].partition(b"\t")[0]
+                if not line.endswith(b"\n") or key < last:
+                    raise BadInput(file["path"], f"line {rows} is cut short or out of order")
+                last = key
+                yield Row(key, line)
+        if rows != file["rows"]:
+            raise BadInput(file["path"], f"it has {rows} rows, not {file['rows']}")
+
+
+def merge(job: Job, drops: Drops) -> Iterator[Row]:
+    """Yields the rows to keep, and counts each of the others as it is dropped."""
+    # Runs come oldest first and heapq.merge is stable, so reversing puts a key's newest row first.
+    rows = heapq.merge(*map(read_run, reversed(job["runs"])), key=lambda row: row.key)
+    if job["merge_rule"] == "append_only":
+        yield from rows
+        return
+    for _, versions in itertools.groupby(rows, key=lambda row: row.key):
+        newest, *hidden = versions
+        for row in hidden:
+            drops.overwritten += 1
+            drops.digest = add_hash(drops.digest, row)
+        if b"\t" not in newest.line and job["may_drop_tombstones"]:
+            drops.tombstones += 1
+            drops.digest = add_hash(drops.digest, newest)
+        else:
+            yield newest
+
+
+def write(rows: Iterable[Row], folder: Path, target_bytes: int) -> Iterator[Output]:
+    """Starts a new file at the target size, but never between equal keys."""
+    rows = iter(rows)
+    row = next(rows, None)
+    number = 0
+    while row is not None:
+        name, first, last, count, digest = f"{number}.txt", row.key, row.key, 0, 0
+        with open(folder / name, "wb") as out:
+            while row is not None and (out.tell() < target_bytes or row.key == last):
+                out.write(row.line)
+                last, count, digest = row.key, count + 1, add_hash(digest, row)
+                row = next(rows, None)
+        number += 1
+        yield {
+            "name": name,
+            "rows": count,
+            "min_key": base64.b64encode(first).decode(),
+            "max_key": base64.b64encode(last).decode(),
+            "digest": str(digest),
+        }
+
+
+def main() -> None:
+    job: Job = json.load(sys.stdin.buffer)
+    if job["protocol"] != 1:
+        sys.exit(f"this merger reads protocol 1, and the job has {job['protocol']}")
+    drops = Drops()
+    try:
+        files = list(write(merge(job, drops), Path(job["output_dir"]), job["target_file_bytes"]))
+    except BadInput as bad:
+        json.dump({"bad_input": {"path": bad.path, "reason": bad.reason}}, sys.stdout)
+        return
+    counts = {"overwritten": drops.overwritten, "tombstones": drops.tombstones, "digest": str(drops.digest)}
+    json.dump({"files": files, "drops": counts}, sys.stdout)
+
+
+if __name__ == "__main__":
+    main()
