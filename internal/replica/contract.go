@@ -2,8 +2,7 @@
 //
 // A Replica is a step machine. One goroutine calls all its methods; it reads no clock and does no
 // I/O. The driver delivers events (Receive, Written, SnapshotSaved, SnapshotFetched, Tick), then
-// calls Apply and Flush. Env is called only from Flush, and Machine is called from New, Apply and
-// Flush, never from an event.
+// calls Apply and Flush. Env is called only from Flush, and Machine only from New and Apply.
 package replica
 
 import (

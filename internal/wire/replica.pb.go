@@ -661,17 +661,18 @@ func (*ReplicaMessage_Resign) isReplicaMessage_Body() {}
 
 // The fields of a raftpb.Message that travel, with a snapshot's description in place of its data.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	Reject        bool                   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
-	Snapshot      *Snapshot              `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Entries    []*LogEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Reject     bool                   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
+	// With a snapshot, index is where the sender's log in memory starts.
+	Snapshot      *Snapshot `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,8 +1035,10 @@ func (x *Fetched) GetSnapshot() *Snapshot {
 
 // From a member that is copying a snapshot: keep the entries after this index a little longer.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// If set, the copy of this file of the receiver's has failed.
+	FailedFile    uint64 `protobuf:"fixed64,2,opt,name=failed_file,json=failedFile,proto3" json:"failed_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1076,13 @@ func (*Hold) Descriptor() ([]byte, []int) {
 func (x *Hold) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Hold) GetFailedFile() uint64 {
+	if x != nil {
+		return x.FailedFile
 	}
 	return 0
 }
@@ -1198,9 +1208,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\bR\x05found\x12-\n" +
 	"\aentries\x18\x04 \x03(\v2\x13.tamp.wire.LogEntryR\aentries\x12/\n" +
-	"\bsnapshot\x18\x05 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"\x1c\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"=\n" +
 	"\x04Hold\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vfailed_file\x18\x02 \x01(\x06R\n" +
+	"failedFile\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term*A\n" +
 	"\x06Origin\x12\x10\n" +

@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// Census gathers what the members hold, for one life of a recovering member.
+type Census struct {
+	self    uint64
+	members []uint64
+	// The latest reply of each member. The member's own disk is among them.
+	standings map[uint64]*wire.Standing
+	trusting  bool
+}
+
+// Proof says what a recovering member must hold before it starts.
+type Proof struct {
+	// Donor's log covers Target. It may be the member itself.
+	Donor  uint64
+	Target Position
+	// Term is at least any term in which a vote of the member's can still count.
+	Term uint64
+}
+
+// NewCensus starts a census with the member's own standing.
+func NewCensus(self uint64, members []uint64, own *wire.Standing) *Census {
+	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}}
+}
+
+// Record takes a reply to this life's Hello.
+func (c *Census) Record(from uint64, s *wire.Standing) {
+	c.standings[from] = s
+	c.trusting = c.trusting || s.GetOverride()
+}
+
+// Forget drops the reply of a donor that has failed, so that it is waited for again.
+func (c *Census) Forget(member uint64) { delete(c.standings, member) }
+
+// Missing lists the members that have not replied.
+func (c *Census) Missing() []uint64 {
+	var missing []uint64
+	for _, id := range c.members {
+		if c.standings[id] == nil {
+			missing = append(missing, id)
+		}
+	}
+	return missing
+}
+
+// Term returns the highest term in any reply.
+func (c *Census) Term() uint64 {
+	var term uint64
+	for _, s := range c.standings {
+		term = max(term, s.GetTerm())
+	}
+	return term
+}
+
+// Proof returns a proof, if the replies so far make one.
+func (c *Census) Proof() (Proof, bool) {
+	best := Proof{Donor: c.self, Target: PositionOf(c.standings[c.self].GetLast()), Term: c.Term()}
+	barrier := best
+	hasBarrier := false
+	for _, id := range c.members {
+		s := c.standings[id]
+		if last := PositionOf(s.GetLast()); !best.Target.Covers(last) {
+			best.Donor, best.Target = id, last
+		}
+		if s.GetBarrier() != nil {
+			hasBarrier = true
+			if at := PositionOf(s.GetBarrier()); !barrier.Target.Covers(at) {
+				barrier.Donor, barrier.Target = id, at
+			}
+		}
+	}
+	switch {
+	case c.complete() && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
+		// A committed entry is on a majority, so on some intact disk, and the best log has it.
+		return best, true
+	case c.complete() && best.Target == Position{} && c.count(wire.Origin_ORIGIN_EMPTY) < len(c.members):
+		// The group's birth: init has reached a member, and nobody has an entry yet.
+		return best, true
+	case hasBarrier && len(c.standings)-1 >= c.majority():
+		// A majority of the others has an entry newer than this life, and refuses the earlier lives.
+		return barrier, true
+	default:
+		return best, c.trusting && c.trustworthy()
+	}
+}
+
+// Trust makes the replies so far count as a proof, on an operator's word.
+func (c *Census) Trust() error {
+	if !c.trustworthy() {
+		return fmt.Errorf("cannot override: %s", c)
+	}
+	c.trusting = true
+	return nil
+}
+
+// trustworthy reports whether an override has enough to go on.
+func (c *Census) trustworthy() bool {
+	held := c.count(wire.Origin_ORIGIN_RECOVERED)
+	return held >= c.majority() || c.complete() && held > 0
+}
+
+// String tells the operator why there is no proof, and what to do.
+func (c *Census) String() string {
+	held := c.count(wire.Origin_ORIGIN_RECOVERED)
+	switch {
+	case !c.complete() && c.trustworthy():
+		return fmt.Sprintf("no reply from members %v. Start them; if they are lost for good, override, "+
+			"which trusts the disks that replied and may lose acknowledged changes", c.Missing())
+	case !c.complete():
+		return fmt.Sprintf("no reply from members %v, and only %d of %d disks are known to hold data. "+
+			"Start those members, with empty disks if theirs are lost", c.Missing(), held, len(c.members))
+	case held > 0:
+		return fmt.Sprintf("only %d of %d disks hold data, so acknowledged changes may be lost. "+
+			"Bring the lost disks back, or override to go on with what is left", held, len(c.members))
+	default:
+		return "every member's disk is empty or damaged. Bring a disk back, or make a new cluster"
+	}
+}
+
+func (c *Census) complete() bool { return len(c.standings) == len(c.members) }
+
+func (c *Census) majority() int { return len(c.members)/2 + 1 }
+
+func (c *Census) count(origin wire.Origin) int {
+	n := 0
+	for _, s := range c.standings {
+		if s.GetOrigin() == origin {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// All in ticks.
+const (
+	heartbeatTicks = 2
+	// A follower ignores candidates for this long after hearing from its leader.
+	leaseTicks = 12
+	// A follower campaigns after this much silence. It starts past the lease, which the others' ticks
+	// may end one later.
+	minTimeoutTicks, maxTimeoutTicks = leaseTicks + 1, 20
+	// A pre-vote disturbs nobody, so one that fails is soon repeated.
+	minRetryTicks, maxRetryTicks = 3, 6
+	// A leader resigns after this long without replies from a majority.
+	resignTicks = 16
+	// A member can take over if it has replied, and had what was committed, this recently.
+	keepingUpTicks = 6
+	// A leader whose own disk is this far behind the commits hands over.
+	handOverTicks = 40
+)
+
+// election is this member's place in the group, and the timer that changes it.
+type election struct {
+	state  raft.StateType
+	leader uint64
+	// timer counts down to a campaign. candidacies counts those since there was last a leader.
+	timer, candidacies uint64
+	// Only on a leader: the first entry of its term, and how its own disk keeps up.
+	first position
+	pace  pace
+}
+
+// pace measures how far a member's disk is behind the group: at tick since, it still lacked the
+// commit index of that time, goal.
+type pace struct{ goal, since uint64 }
+
+func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
+
+// restartElectionTimer allows more time where votes take long to sync.
+func (r *Replica) restartElectionTimer() {
+	r.election.timer = r.between(minTimeoutTicks, maxTimeoutTicks+min(2*r.disk.tookTicks, 2*maxTimeoutTicks))
+}
+
+func (r *Replica) changeState(s *raft.SoftState) {
+	e := &r.election
+	was := e.state
+	e.state, e.leader = s.RaftState, s.Lead
+	if s.Lead != raft.None {
+		e.candidacies = 0
+		r.reads.askAgain()
+	}
+	switch {
+	case s.RaftState == was:
+	case s.RaftState == raft.StateLeader:
+		e.first, e.pace = r.log.last(), pace{since: r.ticks}
+		for _, p := range r.peers {
+			p.heardAt, p.pace = r.ticks, e.pace
+		}
+	case s.RaftState == raft.StateCandidate:
+		// A split vote is retried quickly at first, then slowly enough for any network or disk.
+		wait := (maxRetryTicks + 2*r.disk.tookTicks) << min(e.candidacies, 4)
+		e.timer = r.between(wait, 2*wait)
+		e.candidacies++
+	case was == raft.StateLeader && e.first.Term == r.log.term:
+		r.announceResignation()
+	}
+}
+
+// tickFollower replaces Raft's own election timer, whose jitter cannot be seeded.
+func (r *Replica) tickFollower() {
+	r.raft.TickQuiesced() //nolint:staticcheck // The only way to age the leader's lease without that timer.
+	e := &r.election
+	if e.timer > 0 && r.disk.term == r.log.term {
+		e.timer--
+	}
+	// A member whose disk has stalled would raise its term and never get to ask for votes.
+	if e.timer == 0 && r.disk.idle() {
+		r.campaign()
+	}
+}
+
+func (r *Replica) campaign() {
+	r.election.timer = r.between(minRetryTicks, maxRetryTicks)
+	_ = r.raft.Campaign() // It never fails.
+	r.drain()
+}
+
+// campaignIfFirst gives the preferred leader a head start after a boot.
+func (r *Replica) campaignIfFirst() {
+	if r.cfg.Members[0] == r.cfg.ID {
+		r.campaign()
+	}
+}
+
+func (r *Replica) tickLeader() {
+	heard := 1
+	for _, p := range r.peers {
+		if r.ticks-p.heardAt < resignTicks {
+			heard++
+		}
+	}
+	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
+	if heard <= len(r.cfg.Members)/2 {
+		r.startRaft()
+		r.announceResignation()
+		return
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		current := &r.election.pace
+		if p := r.peer(id); p != nil {
+			current = &p.pace
+		}
+		if progress.Match >= current.goal {
+			*current = pace{goal: r.log.commit, since: r.ticks}
+		}
+	})
+	if behind := r.ticks - r.election.pace.since; behind > 0 && behind%handOverTicks == 0 {
+		r.TransferLeadership(0)
+	}
+	r.raft.Tick()
+	r.drain()
+}
+
+// announceResignation spares the followers their timeout, if they can still hear this member.
+func (r *Replica) announceResignation() {
+	r.election.timer = 2 * maxTimeoutTicks
+	for _, p := range r.peers {
+		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resign{Resign: &wire.Resign{Term: r.log.term}}})
+	}
+}
+
+func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
+	if r.election.leader == p.id && m.GetTerm() == r.log.term {
+		_ = r.raft.ForgetLeader() // It never fails.
+		r.drain()
+		r.election.timer = r.between(1, maxRetryTicks)
+	}
+}
+
+// TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.
+// It does nothing if that member is silent or far behind. Status shows the result.
+func (r *Replica) TransferLeadership(to uint64) {
+	if !r.leads() {
+		return
+	}
+	var best, bestMatch uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		p := r.peer(id)
+		if p == nil || to != 0 && to != id || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
+			return
+		}
+		if progress.Match > bestMatch {
+			best, bestMatch = id, progress.Match
+		}
+	})
+	if best != 0 {
+		r.raft.TransferLeader(best)
+		r.drain()
+	}
+}
