@@ -246,8 +246,9 @@ type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A job's inputs are left out of the lease and given packed, to be expanded off the step loop.
-	Lease         *v1.Lease    `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	PackedInputs  []byte       `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
+	Lease *v1.Lease `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// A string only so that it is shared and never copied. The generated code does not check for UTF-8.
+	PackedInputs  string       `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
 	TableId       uint64       `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Root          string       `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
 	Verdict       *v1.Verdict  `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -302,11 +303,11 @@ func (x *Outcome) GetLease() *v1.Lease {
 	return nil
 }
 
-func (x *Outcome) GetPackedInputs() []byte {
+func (x *Outcome) GetPackedInputs() string {
 	if x != nil {
 		return x.PackedInputs
 	}
-	return nil
+	return ""
 }
 
 func (x *Outcome) GetTableId() uint64 {
@@ -375,7 +376,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
-	"\rpacked_inputs\x18\x03 \x01(\fR\fpackedInputs\x12\x19\n" +
+	"\rpacked_inputs\x18\x03 \x01(\tR\fpackedInputs\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12*\n" +
 	"\averdict\x18\x06 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +

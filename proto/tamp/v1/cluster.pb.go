@@ -421,8 +421,10 @@ type ShardStatus struct {
 	Snapshots       uint64 `protobuf:"varint,26,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	TimeMs          uint64 `protobuf:"varint,27,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Incarnation     uint32 `protobuf:"fixed32,28,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What a recovering replica is doing, for the operator.
+	Recovery      string `protobuf:"bytes,29,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -651,6 +653,13 @@ func (x *ShardStatus) GetIncarnation() uint32 {
 	return 0
 }
 
+func (x *ShardStatus) GetRecovery() string {
+	if x != nil {
+		return x.Recovery
+	}
+	return ""
+}
+
 // The answering node's view. It needs no quorum.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -828,7 +837,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tamp.v1.MemberR\amembers\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
-	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\xb0\a\n" +
+	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\xcc\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -861,7 +870,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05syncs\x18\x19 \x01(\x04R\x05syncs\x12\x1c\n" +
 	"\tsnapshots\x18\x1a \x01(\x04R\tsnapshots\x12\x17\n" +
 	"\atime_ms\x18\x1b \x01(\x04R\x06timeMs\x12 \n" +
-	"\vincarnation\x18\x1c \x01(\aR\vincarnation\"\xbc\x03\n" +
+	"\vincarnation\x18\x1c \x01(\aR\vincarnation\x12\x1a\n" +
+	"\brecovery\x18\x1d \x01(\tR\brecovery\"\xbc\x03\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +

@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const defaultFanIn = 10
+
+// Apply fills these in, so a log replays the same only while they stay as they are.
+var (
+	defaultPolicy = &tampv1.Policy{
+		FanIn: defaultFanIn, FullRunBytes: 1 << 30, TargetFileBytes: 128 << 20,
+		QuietMs: 600_000, MaxBacklogRuns: 250_000,
+	}
+	defaultSettings = &tampv1.Settings{
+		LeaseMs: 10_000, DeleteDelayMs: 600_000, VerdictMemoryMs: 600_000,
+		NoProgressMs: 600_000, MaxPinMs: 3_600_000, Root: "tamp",
+	}
+)
+
+// clone returns a deep copy, which is empty if m is nil.
+func clone[M any, P interface {
+	*M
+	proto.Message
+}](m P) P {
+	out := P(new(M))
+	proto.Merge(out, m)
+	return out
+}
+
+// overlay returns base with the non-zero fields of changes in place of its own.
+func overlay[M any, P interface {
+	*M
+	proto.Message
+}](base, changes P) P {
+	out := clone(base)
+	proto.Merge(out, changes)
+	return out
+}
+
+func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
+	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
+	t := c.byName[spec.GetName()]
+	switch {
+	case t != nil && !proto.Equal(t.spec, spec):
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+			"table %q exists with another format, merge rule or policy", spec.GetName())
+	case t == nil && len(c.byName) >= maxTables:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
+	case t == nil:
+		c.lastTable++
+		t = c.addTable(c.tableID(c.lastTable), spec)
+		c.byName[spec.GetName()] = t
+	}
+	return &wire.Outcome{Table: t.Info()}
+}
+
+func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
+	t := c.byName[req.GetTable()]
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	c.touch(t)
+	if req.GetPolicy() != nil {
+		t.spec = overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy()})
+		size, pairs := t.measure()
+		c.setSize(t, size, pairs)
+	}
+	t.mergingPaused = *cmp.Or(req.MergingPaused, &t.mergingPaused)
+	t.deletingPaused = *cmp.Or(req.DeletingPaused, &t.deletingPaused)
+	if req.GetPolicy() != nil || req.MergingPaused != nil {
+		c.tableChanged(t)
+	}
+	return &wire.Outcome{Table: t.Info()}
+}
+
+func (c *Catalog) tableChanged(t *Table) {
+	c.observer.TableChanged(t)
+	for _, j := range jobsOf(t) {
+		if j.lease == nil {
+			c.observer.JobWaits(j)
+		}
+	}
+}
+
+// dropTable leaves a record, so that the table's garbage and orphans are still collected.
+// Pins stay open.
+func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
+	t := c.tables[req.GetId()]
+	if t == nil || t.spec.GetName() != req.GetTable() {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+	}
+	outcome := &wire.Outcome{Table: t.Info()}
+	if t.dropped {
+		return outcome
+	}
+	for _, j := range jobsOf(t) {
+		c.cancel(j)
+	}
+	ingest := func(l *lease) bool { return l.table == t && l.kind == wire.LeaseKind_LEASE_KIND_INGEST }
+	for _, l := range c.leasesWhere(ingest) {
+		c.closeLease(l, lateVerdict)
+	}
+	t.runs.pages.Scan(func(p page) bool {
+		c.discard(t, p.data, Place{}, origin{})
+		return true
+	})
+	c.raiseVersion(t)
+	// Nothing could resume deleting once the name is gone.
+	t.dropped, t.deletingPaused = true, false
+	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
+	c.setSize(t, size{}, 0)
+	delete(c.byName, req.GetTable())
+	c.tableChanged(t)
+	return outcome
+}
+
+func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
+	t := c.byName[req.GetTable()]
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	for _, j := range t.reserved.All {
+		if j.ID == req.GetJob() {
+			c.cancel(j)
+			return &wire.Outcome{Table: t.Info()}
+		}
+	}
+	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND,
+		"table %q has no job %d: it may have ended", req.GetTable(), req.GetJob())
+}
+
+func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
+	next := overlay(c.settings, changes)
+	// Every stored path rests on these. The endpoint may move.
+	if next.GetRoot() != c.settings.GetRoot() || next.GetStore().GetBucket() != c.settings.GetStore().GetBucket() ||
+		(next.GetStore().GetEndpoint() == "") != (c.settings.GetStore().GetEndpoint() == "") {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"the root, the bucket and whether there is a store are fixed at init")
+	}
+	c.settings = next
+	return &wire.Outcome{Settings: next}
+}
+
+// reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and
+// files that look like garbage may be all that is left of acknowledged rows.
+func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
+	if slices.Contains(c.incarnations, req.GetIncarnation()) {
+		return &wire.Outcome{}
+	}
+	for _, j := range c.allJobs() {
+		c.cancel(j)
+	}
+	for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
+		c.closeLease(l, lateVerdict)
+	}
+	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
+	for t := range c.TablesAfter(0) {
+		c.touch(t)
+		t.deletingPaused = !t.dropped
+	}
+	return &wire.Outcome{}
+}

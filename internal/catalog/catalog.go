@@ -1,0 +1,212 @@
+// Package catalog is a shard's replicated state: tables, leases, jobs, verdicts and garbage.
+//
+// Apply is the only way to change it. The log holds decisions, never policy, and Apply checks each
+// one again, because the state may have moved since it was made. A Catalog belongs to one goroutine;
+// an Image, a Sweep and the result of Freeze may be used on any.
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// MaxClockLeadMs is the most by which an entry's time may pass that of the last applied entry.
+// So shard time stands still in an outage, and lags a change's visibility by no more than this.
+const MaxClockLeadMs = 500
+
+// An Observer hears, during Apply, of changes that may make or end a chance to merge.
+// The slices hold the changed runs with up to one neighbour on each side, and are reused.
+type Observer interface {
+	// Freed reports runs that are new or no longer reserved.
+	Freed(t *Table, around []Run)
+	// Reserved reports runs that a new job holds.
+	Reserved(t *Table, s Span, around []Run)
+	// JobWaits reports a job that needs a new attempt.
+	JobWaits(j *Job)
+	// TableChanged reports a change of policy, a pause, a resume or a drop.
+	TableChanged(t *Table)
+}
+
+// Catalog is the state of one shard.
+type Catalog struct {
+	shard uint32
+	// The last is the current one.
+	incarnations []uint32
+	settings     *tampv1.Settings
+	timeMs       int64
+	// The last number issued of each kind.
+	lastTable, lastJob, lastCounter uint64
+	totals                          *wire.Totals
+
+	tables   map[uint64]*Table // Dropped ones too.
+	byName   map[string]*Table
+	leases   leaseSet
+	waiting  map[uint64]*Job
+	verdicts verdictMemory
+
+	// The rest is derived.
+	gauges     gauges
+	dueGarbage *btree.BTreeG[garbageHead]
+	lastDueMs  int64
+	holding    btree.Map[uint64, *Table] // Tables with held garbage.
+	suspects   btree.Set[uint64]
+	images     btree.Map[uint64, *Image] // Of the tables that are not in stale.
+	stale      []*Table
+	entries    uint64 // Applied by this process.
+	observer   Observer
+	runs       []Run  // Scratch.
+	buf        []byte // Scratch.
+}
+
+type gauges struct {
+	files, pairs, garbage, held, jobs, quarantined int64
+}
+
+// New returns an empty catalog.
+func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
+	return &Catalog{
+		shard:        shard,
+		incarnations: []uint32{incarnation},
+		settings:     overlay(defaultSettings, settings),
+		totals:       &wire.Totals{},
+		tables:       map[uint64]*Table{},
+		byName:       map[string]*Table{},
+		leases:       newLeaseSet(),
+		waiting:      map[uint64]*Job{},
+		verdicts:     verdictMemory{pages: map[uint64]*verdictPage{}},
+		dueGarbage:   btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
+		observer:     nobody{},
+	}
+}
+
+// Observe sets the observer, and tells it of the jobs that already wait.
+func (c *Catalog) Observe(o Observer) {
+	c.observer = o
+	for _, j := range c.waitingJobs() {
+		o.JobWaits(j)
+	}
+}
+
+// ShardOf returns the shard that holds a table.
+func ShardOf(table string, shards uint32) uint32 {
+	return uint32(xxhash.Sum64String(table) % uint64(shards))
+}
+
+// Apply applies an entry and returns an outcome for each command. Commands have passed Check.
+func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
+	c.entries++
+	c.timeMs = max(c.timeMs, e.GetTimeMs())
+	c.verdicts.forget(c.timeMs - int64(c.settings.GetVerdictMemoryMs()))
+	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
+	for i, cmd := range e.GetCommands() {
+		outcomes[i] = c.apply(cmd)
+	}
+	return outcomes
+}
+
+func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
+	switch op := cmd.GetOp().(type) {
+	case *wire.Command_Commit:
+		return c.commit(cmd.GetOwner(), op.Commit)
+	case *wire.Command_Grant:
+		return c.grant(cmd.GetOwner(), op.Grant)
+	case *wire.Command_Renew:
+		return c.renew(cmd.GetOwner(), op.Renew)
+	case *wire.Command_Release:
+		return c.release(cmd.GetOwner(), op.Release)
+	case *wire.Command_BeginIngest:
+		return c.leaseTable(cmd.GetOwner(), op.BeginIngest.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+	case *wire.Command_Pin:
+		return c.leaseTable(cmd.GetOwner(), op.Pin.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
+	case *wire.Command_Decline:
+		return c.decline(cmd.GetOwner(), op.Decline)
+	case *wire.Command_Expire:
+		return c.expire(op.Expire)
+	case *wire.Command_Narrow:
+		return c.narrow(op.Narrow)
+	case *wire.Command_Collected:
+		return c.collected(op.Collected)
+	case *wire.Command_Reincarnate:
+		return c.reincarnate(op.Reincarnate)
+	case *wire.Command_CreateTable:
+		return c.createTable(op.CreateTable.GetSpec())
+	case *wire.Command_AlterTable:
+		return c.alterTable(op.AlterTable)
+	case *wire.Command_DropTable:
+		return c.dropTable(op.DropTable)
+	case *wire.Command_CancelJob:
+		return c.cancelJob(op.CancelJob)
+	case *wire.Command_Configure:
+		return c.configure(op.Configure.GetSettings())
+	}
+	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
+	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
+}
+
+// TimeMs returns shard time: that of the last entry.
+func (c *Catalog) TimeMs() int64 { return c.timeMs }
+
+// HasDeadline reports whether anything waits for shard time to pass.
+func (c *Catalog) HasDeadline() bool { return c.OpenLeases() > 0 || c.lastDueMs > c.timeMs }
+
+// Incarnation returns the current incarnation.
+func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnations)-1] }
+
+// Settings returns the settings in force. They must not be changed.
+func (c *Catalog) Settings() *tampv1.Settings { return c.settings }
+
+// Table returns the table of that name, or nil.
+func (c *Catalog) Table(name string) *Table { return c.byName[name] }
+
+// TableByID returns a table, dropped or not, or nil.
+func (c *Catalog) TableByID(id uint64) *Table { return c.tables[id] }
+
+// TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
+func (c *Catalog) TablesAfter(id uint64) func(yield func(*Table) bool) {
+	return func(yield func(*Table) bool) {
+		for n := id>>shardBits + 1; n <= c.lastTable; n++ {
+			if !yield(c.tables[c.tableID(n)]) {
+				return
+			}
+		}
+	}
+}
+
+// GarbageFiles returns the number of replaced files that are not yet deleted.
+func (c *Catalog) GarbageFiles() uint64 { return uint64(c.gauges.garbage) }
+
+// Describe fills in the catalog's part of a status.
+func (c *Catalog) Describe(s *tampv1.ShardStatus) {
+	s.Shard, s.Incarnation, s.TimeMs = c.shard, c.Incarnation(), uint64(c.timeMs)
+	s.Tables, s.Files = uint64(len(c.byName)), uint64(c.gauges.files)
+	s.BacklogRuns = backlog(c.gauges.pairs, c.gauges.quarantined)
+	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
+	s.OpenLeases = uint64(c.OpenLeases())
+	s.WaitingJobs = uint64(len(c.waiting))
+	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()
+	s.QuarantinedRuns = uint64(c.gauges.quarantined)
+	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
+	s.ExpiredLeases = c.totals.GetExpiredLeases()
+	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()
+}
+
+// Refuse returns the outcome of a command that was not carried out.
+func Refuse(code tampv1.RefusalCode, format string, args ...any) *wire.Outcome {
+	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}}
+}
+
+func noTable(name string) *wire.Outcome {
+	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+}
+
+type nobody struct{}
+
+func (nobody) Freed(*Table, []Run)          {}
+func (nobody) Reserved(*Table, Span, []Run) {}
+func (nobody) JobWaits(*Job)                {}
+func (nobody) TableChanged(*Table)          {}

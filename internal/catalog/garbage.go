@@ -1,0 +1,298 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Collected garbage is freed a chunk at a time.
+const garbageChunkBytes = 64 << 10
+
+// A garbageLog holds a table's replaced files until they are deleted. It has a packed record for
+// each removal, in order:
+//
+//	length, due time, stamp, output's place, output's origin, then for each file: origin, name
+//
+// Images share its slices, so they are only appended to or replaced.
+type garbageLog struct {
+	chunks    []string
+	tail      string // The chunk being written.
+	builder   *strings.Builder
+	collected uint64 // The number of the last record taken off the front.
+	last      uint64 // The number of the last record.
+	held      []*wire.HeldGarbage
+	// Both counts include the held files.
+	files, heldFiles uint64
+}
+
+type garbageRecord struct {
+	dueMs int64
+	// The last token issued before the removal. A pin up to this one may have listed the files.
+	stamp  uint64
+	output Place
+	from   origin // Of the output.
+	names  string
+}
+
+func parseGarbage(body string) garbageRecord {
+	r := reader{rest: body}
+	g := garbageRecord{dueMs: r.varint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
+	g.names = r.rest
+	return g
+}
+
+func (g garbageRecord) files(yield func(origin, string) bool) {
+	for r := (reader{rest: g.names}); r.rest != ""; {
+		if !yield(r.origin(), r.string()) {
+			return
+		}
+	}
+}
+
+func countGarbage(body string) (n uint64) {
+	for range parseGarbage(body).files {
+		n++
+	}
+	return n
+}
+
+// records yields the numbers and bodies of the records that are not held.
+func (g *garbageLog) records(yield func(uint64, string) bool) {
+	number := g.collected
+	for i := 0; i <= len(g.chunks); i++ {
+		r := reader{rest: g.tail}
+		if i < len(g.chunks) {
+			r.rest = g.chunks[i]
+		}
+		for r.rest != "" {
+			if number++; !yield(number, r.string()) {
+				return
+			}
+		}
+	}
+}
+
+func (g *garbageLog) append(record []byte) {
+	if len(g.tail) >= garbageChunkBytes {
+		g.chunks, g.tail, g.builder = append(g.chunks, g.tail), "", nil
+	}
+	if g.builder == nil {
+		g.builder = new(strings.Builder)
+		g.builder.WriteString(g.tail)
+	}
+	g.builder.Write(record)
+	g.tail = g.builder.String()
+	g.last++
+}
+
+// trim takes the records up to a number off the front, and yields them.
+func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
+	cut := func(chunk string) string {
+		r := reader{rest: chunk}
+		for g.collected < through && r.rest != "" {
+			g.collected++
+			yield(g.collected, r.string())
+		}
+		return r.rest
+	}
+	var kept []string
+	for _, chunk := range g.chunks {
+		if rest := cut(chunk); rest != "" {
+			kept = append(kept, rest)
+		}
+	}
+	g.chunks = kept
+	if rest := cut(g.tail); len(rest) < len(g.tail) {
+		g.tail, g.builder = strings.Clone(rest), nil
+	}
+}
+
+// A garbageHead orders tables by when their oldest garbage is due.
+type garbageHead struct {
+	dueMs int64
+	table uint64
+}
+
+func (a garbageHead) less(b garbageHead) bool {
+	return a.dueMs < b.dueMs || (a.dueMs == b.dueMs && a.table < b.table)
+}
+
+func (t *tableState) garbageHead() (garbageHead, bool) {
+	for _, body := range t.garbage.records {
+		return garbageHead{parseGarbage(body).dueMs, t.table}, true
+	}
+	return garbageHead{}, false
+}
+
+// indexGarbage enters a table in the catalog's indexes of garbage.
+func (c *Catalog) indexGarbage(t *Table) {
+	if head, ok := t.garbageHead(); ok {
+		c.dueGarbage.Set(head)
+	}
+	if len(t.garbage.held) > 0 {
+		c.holding.Set(t.table, t)
+	} else {
+		c.holding.Delete(t.table)
+	}
+}
+
+// discard makes garbage of packed runs. If a job replaced them, from is its token, and output its run's place.
+func (c *Catalog) discard(t *Table, packed string, output Place, from origin) {
+	c.touch(t)
+	// A reader may list the files until this entry is applied, which can be after its time.
+	dueMs := c.timeMs + MaxClockLeadMs + int64(c.settings.GetDeleteDelayMs())
+	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], dueMs), c.lastCounter)
+	b = appendOrigin(appendPlace(b, output), from)
+	for run := range eachRun(packed) {
+		runOrigin := run.origin()
+		for f := range run.files() {
+			b = appendString(appendOrigin(b, runOrigin), f.name)
+			t.garbage.files++
+			c.gauges.garbage++
+		}
+	}
+	c.buf = frame(b, 0)
+	t.garbage.append(c.buf)
+	if t.garbage.last == t.garbage.collected+1 {
+		c.indexGarbage(t)
+	}
+	c.lastDueMs = max(c.lastDueMs, dueMs)
+}
+
+func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
+	t := c.tables[req.GetTable()]
+	if t == nil {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
+	}
+	c.touch(t)
+	if head, ok := t.garbageHead(); ok {
+		c.dueGarbage.Delete(head)
+	}
+	g := &t.garbage
+	files, heldFiles := g.files, g.heldFiles
+	hold, freed := slices.Sorted(slices.Values(req.GetHold())), slices.Sorted(slices.Values(req.GetFreed()))
+	g.held = slices.DeleteFunc(slices.Clone(g.held), func(h *wire.HeldGarbage) bool {
+		_, gone := slices.BinarySearch(freed, h.GetNumber())
+		if gone {
+			n := countGarbage(string(h.GetRecord()))
+			g.files, g.heldFiles = g.files-n, g.heldFiles-n
+		}
+		return gone
+	})
+	g.trim(req.GetThrough(), func(number uint64, body string) {
+		if _, held := slices.BinarySearch(hold, number); held {
+			g.held = append(g.held, &wire.HeldGarbage{Number: number, Record: []byte(body)})
+			g.heldFiles += countGarbage(body)
+		} else {
+			g.files -= countGarbage(body)
+		}
+	})
+	c.gauges.garbage += int64(g.files - files)
+	c.gauges.held += int64(g.heldFiles - heldFiles)
+	c.indexGarbage(t)
+	return &wire.Outcome{}
+}
+
+// Garbage is a table's view for the collector. What it yields is never needed again, however long
+// the collector takes to act: time only rises, and a new pin covers only files that are still live.
+type Garbage struct {
+	image     *Image
+	timeMs    int64
+	oldestPin uint64
+}
+
+// A Removal is the files that one change removed from a table.
+type Removal struct {
+	// What wire.Collected calls it.
+	Number uint64
+	Paths  []string
+	// The files that replaced them, if those are still live. Paths may go only if these exist.
+	Outputs []*tampv1.File
+}
+
+func (c *Catalog) garbageOf(t *Table) *Garbage {
+	g := &Garbage{image: t.Image(), timeMs: c.timeMs, oldestPin: math.MaxUint64}
+	if pin, ok := t.pins.Min(); ok {
+		g.oldestPin = pin
+	}
+	return g
+}
+
+// DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
+func (c *Catalog) DueGarbage(limit int) []*Garbage {
+	var due []*Garbage
+	c.dueGarbage.Scan(func(head garbageHead) bool {
+		if head.dueMs > c.timeMs {
+			return false
+		}
+		if t := c.tables[head.table]; !t.deletingPaused {
+			g := c.garbageOf(t)
+			for _, body := range t.garbage.records {
+				if g.ripe(parseGarbage(body)) {
+					due = append(due, g)
+				}
+				break
+			}
+		}
+		return len(due) < limit
+	})
+	return due
+}
+
+// HeldGarbage returns the tables that have held garbage.
+func (c *Catalog) HeldGarbage() []*Garbage {
+	var held []*Garbage
+	for _, t := range c.holding.Values() {
+		if !t.deletingPaused {
+			held = append(held, c.garbageOf(t))
+		}
+	}
+	return held
+}
+
+// Table returns the table's id.
+func (g *Garbage) Table() uint64 { return g.image.table }
+
+// Name returns the table's name.
+func (g *Garbage) Name() string { return g.image.spec.GetName() }
+
+func (g *Garbage) ripe(r garbageRecord) bool { return r.dueMs <= g.timeMs && r.stamp < g.oldestPin }
+
+// Due yields, in order, the removals whose delay has passed and that no pin holds.
+func (g *Garbage) Due(yield func(Removal) bool) {
+	for number, body := range g.image.garbage.records {
+		if r := parseGarbage(body); !g.ripe(r) || !yield(g.removal(number, r)) {
+			return
+		}
+	}
+}
+
+// Held yields the removals that were kept because their outputs were missing.
+func (g *Garbage) Held(yield func(Removal) bool) {
+	for _, h := range g.image.garbage.held {
+		if !yield(g.removal(h.GetNumber(), parseGarbage(string(h.GetRecord())))) {
+			return
+		}
+	}
+}
+
+func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
+	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
+	for from, name := range r.files {
+		removal.Paths = append(removal.Paths, g.image.path(from, name))
+	}
+	for run := range g.image.runs.from(r.output) {
+		if run.Place == r.output && run.origin() == r.from {
+			for f := range run.files() {
+				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.name), Bytes: f.bytes})
+			}
+		}
+		break
+	}
+	return removal
+}

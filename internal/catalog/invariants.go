@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
+func (c *Catalog) Check() error {
+	var sum gauges
+	for t := range c.TablesAfter(0) {
+		if err := c.checkTable(t); err != nil {
+			return fmt.Errorf("table %d: %w", t.table, err)
+		}
+		sum.files += int64(t.size.files)
+		sum.pairs += t.pairs
+		sum.garbage += int64(t.garbage.files)
+		sum.held += int64(t.garbage.heldFiles)
+		sum.jobs += t.jobs
+		sum.quarantined += t.quarantined
+	}
+	if sum != c.gauges {
+		return fmt.Errorf("the tables add up to %+v, not %+v", sum, c.gauges)
+	}
+	if jobs := len(c.allJobs()); int64(jobs) != sum.jobs {
+		return fmt.Errorf("%d jobs run or wait, but %d hold runs", jobs, sum.jobs)
+	}
+	for _, l := range c.leases.byDeadline {
+		if c.leases.byCounter[l.counter] != l || c.verdicts.lookUp(l.counter).end() != endUnknown {
+			return fmt.Errorf("lease %d is both open and closed", l.counter)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) checkTable(t *Table) error {
+	if err := t.checkOrder(); err != nil {
+		return err
+	}
+	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {
+		return fmt.Errorf("it holds %+v in %d pairs, but counts %+v in %d", size, pairs, t.size, t.pairs)
+	}
+	if files, held := t.garbage.measure(); files != t.garbage.files || held != t.garbage.heldFiles {
+		return fmt.Errorf("it has %d garbage files and %d held, but counts %d and %d", files, held, t.garbage.files, t.garbage.heldFiles)
+	}
+	seen := map[string]bool{}
+	for from, name := range t.known {
+		path := t.path(from, name)
+		if seen[path] {
+			return fmt.Errorf("%s is live or garbage twice", path)
+		}
+		seen[path] = true
+	}
+	jobs := jobsOf(t)
+	if int64(len(jobs)) != t.jobs {
+		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.jobs)
+	}
+	for _, j := range jobs {
+		var live string
+		for _, s := range j.spans {
+			for _, run := range t.runs.around(s, 0, nil) {
+				live += run.record
+			}
+		}
+		if live != j.inputs || !slices.IsSorted(j.Positions()) {
+			return fmt.Errorf("job %d has inputs that are not the live runs it reserves", j.ID)
+		}
+		if (j.lease == nil) != (c.waiting[j.ID] == j) {
+			return fmt.Errorf("job %d must either run or wait", j.ID)
+		}
+	}
+	return nil
+}
+
+func (t *tableState) checkOrder() error {
+	previous := firstPlace
+	for run := range t.Runs {
+		if !previous.Less(run.Place) || run.Position == 0 || run.Position > t.lastPosition {
+			return fmt.Errorf("the run at %v follows that at %v, with last position %d", run.Place, previous, t.lastPosition)
+		}
+		previous = run.Place
+	}
+	return nil
+}
+
+func (g *garbageLog) measure() (files, held uint64) {
+	for _, h := range g.held {
+		held += countGarbage(string(h.GetRecord()))
+	}
+	for _, body := range g.records {
+		files += countGarbage(body)
+	}
+	return files + held, held
+}

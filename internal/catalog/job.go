@@ -1,0 +1,292 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Enough to find two workers that agree among a few that do not.
+const maxBlames = 8
+
+// A Job is reserved runs of one cell. It lasts from its first grant until an attempt commits, or
+// until it is cancelled. Between attempts it waits, and keeps its inputs.
+type Job struct {
+	ID    uint64
+	Table *Table
+	// What went wrong so far. Nil until an attempt ends without committing; replaced, never changed.
+	Trouble *wire.Trouble
+
+	inputs            string // Packed runs.
+	spans             []Span // More than one only in an append-only table.
+	mayDropTombstones bool
+	attempts          uint32
+	worker, build     string
+	lease             *lease // Nil while it waits.
+}
+
+// Positions returns the positions of the job's inputs.
+func (j *Job) Positions() []uint64 {
+	var positions []uint64
+	for run := range eachRun(j.inputs) {
+		positions = append(positions, run.Position)
+	}
+	return positions
+}
+
+// Waiting returns the job with this id if it needs an attempt, or nil.
+func (c *Catalog) Waiting(id uint64) *Job { return c.waiting[id] }
+
+func (c *Catalog) waitingJobs() []*Job {
+	return slices.SortedFunc(maps.Values(c.waiting), byJobID)
+}
+
+func byJobID(a, b *Job) int { return cmp.Compare(a.ID, b.ID) }
+
+func noJob() *wire.Outcome {
+	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_NO_JOB}}
+}
+
+func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
+	claim := ClaimID{g.GetSession(), g.GetCall()}
+	if earlier := c.Granted(owner, claim); earlier != nil {
+		return earlier
+	}
+	t := c.tables[g.GetTable()]
+	if t == nil || !t.Merging() {
+		return noJob()
+	}
+	var j *Job
+	if g.GetJob() == 0 {
+		j = c.reserve(t, c.lastJob+1, Cell{g.GetPartition(), g.GetWindow()}, g.GetPositions())
+	} else if j = c.waiting[g.GetJob()]; j != nil {
+		delete(c.waiting, j.ID)
+	}
+	if j == nil {
+		return noJob()
+	}
+	j.attempts++
+	j.worker, j.build = g.GetWorker(), g.GetBuild()
+	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim})
+}
+
+// reserve makes a job of the runs at some positions. It returns nil unless they are all live and
+// unreserved and, where order matters, contiguous among all the cell's runs.
+func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *Job {
+	if len(positions) == 0 {
+		return nil
+	}
+	runs := t.runs.around(Span{cell, positions[0], positions[len(positions)-1]}, 1, c.runs)
+	c.runs = runs
+	var spans []Span
+	matched, size, adjacent := 0, 0, false
+	for i := range runs {
+		if matched == len(positions) || runs[i].Position != positions[matched] {
+			adjacent = false
+			continue
+		}
+		if !adjacent {
+			spans = append(spans, Span{Cell: cell, First: runs[i].Position})
+		}
+		spans[len(spans)-1].Last = runs[i].Position
+		matched, size, adjacent = matched+1, size+len(runs[i].record), true
+	}
+	newestWins := t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+	if matched < len(positions) || (newestWins && len(spans) > 1) || slices.ContainsFunc(spans, t.reserved.Overlaps) {
+		return nil
+	}
+
+	j := &Job{ID: id, Table: t, spans: spans, mayDropTombstones: newestWins && runs[0].Position == positions[0]}
+	var inputs strings.Builder
+	inputs.Grow(size)
+	for _, s := range spans {
+		first := slices.IndexFunc(runs, func(run Run) bool { return run.Position == s.First })
+		last := first
+		for ; last < len(runs) && runs[last].Position <= s.Last; last++ {
+			inputs.WriteString(runs[last].record)
+		}
+		t.reserved.Add(s, j)
+		c.observer.Reserved(t, s, runs[max(0, first-1):min(len(runs), last+1)])
+	}
+	j.inputs = inputs.String()
+	c.lastJob = max(c.lastJob, id)
+	c.countJob(j, 1)
+	return j
+}
+
+// unreserve ends a job that has no open lease.
+func (c *Catalog) unreserve(j *Job) {
+	for _, s := range j.spans {
+		j.Table.reserved.Remove(s)
+	}
+	delete(c.waiting, j.ID)
+	c.countJob(j, -1)
+}
+
+func (c *Catalog) countJob(j *Job, n int64) {
+	c.touch(j.Table)
+	j.Table.jobs += n
+	c.gauges.jobs += n
+	if j.Trouble.GetQuarantined() {
+		j.Table.quarantined += n
+		c.gauges.quarantined += n
+	}
+}
+
+func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
+	c.countJob(j, -1)
+	j.Trouble = trouble
+	c.countJob(j, 1)
+}
+
+// cancel ends a job in any state, and offers its inputs afresh.
+func (c *Catalog) cancel(j *Job) {
+	if j.lease != nil {
+		c.closeLease(j.lease, lateVerdict)
+	}
+	c.unreserve(j)
+	for _, s := range j.spans {
+		c.runs = j.Table.runs.around(s, 1, c.runs)
+		c.observer.Freed(j.Table, c.runs)
+	}
+}
+
+func (c *Catalog) wait(j *Job) {
+	c.waiting[j.ID] = j
+	c.observer.JobWaits(j)
+}
+
+// endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
+func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest) {
+	trouble := clone(j.Trouble)
+	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
+	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), counter)
+	switch why.GetCause() {
+	case tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
+		trouble.Outages = 0
+	case tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN:
+		trouble.Outages++
+		trouble.Reason = why.GetReason()
+	default:
+		trouble.Failures++
+		trouble.Strikes++
+		trouble.Outages, trouble.Reason = 0, why.GetReason()
+		if position := j.positionOf(why.GetBadPath()); position != 0 {
+			blames := append(trouble.GetBlames(), &wire.Blame{Position: position, Path: why.GetBadPath(), Worker: j.worker})
+			trouble.Blames = blames[max(0, len(blames)-maxBlames):]
+		}
+	}
+	trouble.Cause = why.GetCause()
+	c.setTrouble(j, trouble)
+	c.wait(j)
+}
+
+// positionOf returns the position of the input that holds a path, or 0.
+func (j *Job) positionOf(path string) uint64 {
+	for run := range eachRun(j.inputs) {
+		for f := range run.files() {
+			if strings.HasSuffix(path, f.name) && j.Table.path(run.origin(), f.name) == path {
+				return run.Position
+			}
+		}
+	}
+	return 0
+}
+
+// narrow replaces a waiting job by its two halves, or by one quarantined run.
+func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
+	j := c.waiting[req.GetJob()]
+	if j == nil {
+		return noJob()
+	}
+	positions := j.Positions()
+	parts := [][]uint64{positions[:len(positions)/2], positions[len(positions)/2:]}
+	if bad := req.GetQuarantine(); slices.Contains(positions, bad) {
+		parts = [][]uint64{{bad}}
+	} else if bad != 0 || len(positions) == 1 {
+		return noJob()
+	}
+	c.cancel(j)
+	for _, part := range parts {
+		trouble := clone(j.Trouble)
+		// The attempts so far were at another job, so they stay late whatever becomes of this one.
+		trouble.Counters, trouble.Strikes = nil, 0
+		trouble.Narrowed, trouble.Quarantined = true, len(parts) == 1
+		trouble.Blames = slices.DeleteFunc(trouble.GetBlames(), func(b *wire.Blame) bool {
+			return !slices.Contains(part, b.GetPosition())
+		})
+		narrowed := c.reserve(j.Table, c.lastJob+1, j.spans[0].Cell, part)
+		narrowed.worker, narrowed.build = j.worker, j.build
+		c.setTrouble(narrowed, trouble)
+		c.wait(narrowed)
+	}
+	return &wire.Outcome{}
+}
+
+// jobsOf returns a table's jobs by rising id.
+func jobsOf(t *Table) []*Job {
+	var jobs []*Job
+	for s, j := range t.reserved.All {
+		if s == j.spans[0] {
+			jobs = append(jobs, j)
+		}
+	}
+	slices.SortFunc(jobs, byJobID)
+	return jobs
+}
+
+func (c *Catalog) allJobs() []*Job {
+	jobs := slices.Collect(maps.Values(c.waiting))
+	for _, l := range c.leases.byDeadline {
+		if l.job != nil {
+			jobs = append(jobs, l.job)
+		}
+	}
+	slices.SortFunc(jobs, byJobID)
+	return jobs
+}
+
+// Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
+// It also reports whether there are more.
+func (c *Catalog) Jobs(t *Table, failing bool, limit int) (statuses []*tampv1.JobStatus, more bool) {
+	var jobs []*Job
+	if t == nil {
+		jobs = c.allJobs()
+	} else {
+		jobs = jobsOf(t)
+	}
+	for _, j := range jobs {
+		if failing && j.Trouble.GetFailures()+j.Trouble.GetOutages() == 0 {
+			continue
+		}
+		if len(statuses) == limit {
+			return statuses, true
+		}
+		statuses = append(statuses, j.status())
+	}
+	return statuses, false
+}
+
+func (j *Job) status() *tampv1.JobStatus {
+	s := &tampv1.JobStatus{
+		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
+		Job: &tampv1.Job{
+			Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones,
+			Inputs: Unpack(j.inputs, j.Table.root, j.Table.table),
+		},
+		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
+	}
+	if j.lease != nil {
+		s.State = tampv1.JobState_JOB_STATE_RUNNING
+	} else if j.Trouble.GetQuarantined() {
+		s.State = tampv1.JobState_JOB_STATE_QUARANTINED
+	}
+	if blames := j.Trouble.GetBlames(); len(blames) > 0 {
+		s.BadPath = blames[len(blames)-1].GetPath()
+	}
+	return s
+}

@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"strconv"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Objects are named ROOT/INCARNATION/TABLE/COUNTER-NAME. Each lease has its own prefix, up to the
+// dash, so no attempt can overwrite another's file and every object leads back to its token.
+
+// A folder is what a table's paths are made from.
+type folder struct {
+	root  string
+	table uint64
+}
+
+func appendIncarnationFolder(b []byte, root string, incarnation uint32) []byte {
+	b = append(append(b, root...), '/')
+	for shift := 28; shift >= 0; shift -= 4 {
+		b = append(b, "0123456789abcdef"[incarnation>>shift&0xf])
+	}
+	return append(b, '/')
+}
+
+func (f folder) appendFolder(b []byte, incarnation uint32) []byte {
+	return append(strconv.AppendUint(appendIncarnationFolder(b, f.root, incarnation), f.table, 10), '/')
+}
+
+func (f folder) path(o origin, name string) string {
+	b := f.appendFolder(make([]byte, 0, 128), o.incarnation)
+	b = append(strconv.AppendUint(b, o.counter, 10), '-')
+	return string(append(b, name...))
+}
+
+// Prefix returns the start of every path that a lease may write.
+func Prefix(root string, table uint64, token *tampv1.Token) string {
+	return folder{root, table}.path(origin{token.GetIncarnation(), token.GetCounter()}, "")
+}
+
+// Folder returns the start of every path of the current incarnation, of any shard.
+func (c *Catalog) Folder() string {
+	return string(appendIncarnationFolder(nil, c.settings.GetRoot(), c.Incarnation()))
+}
+
+// TableFolder returns the start of a table's paths in the current incarnation.
+func (c *Catalog) TableFolder(table uint64) string {
+	return string(folder{c.settings.GetRoot(), table}.appendFolder(nil, c.Incarnation()))
+}
+
+// An ObjectName is the parts of a path that Tamp issued.
+type ObjectName struct {
+	Incarnation uint32
+	Table       uint64
+	Counter     uint64
+	Name        string
+}
+
+// ParsePath splits a path. It reports false unless Tamp could have issued exactly this path.
+func ParsePath(root, path string) (ObjectName, bool) {
+	incarnation, rest, _ := strings.Cut(strings.TrimPrefix(path, root+"/"), "/")
+	table, rest, _ := strings.Cut(rest, "/")
+	counter, name, _ := strings.Cut(rest, "-")
+	// A part that does not parse does not format back to the same path.
+	inc, _ := strconv.ParseUint(incarnation, 16, 32)
+	n := ObjectName{Incarnation: uint32(inc), Name: name}
+	n.Table, _ = strconv.ParseUint(table, 10, 64)
+	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
+	return n, validName(name) && folder{root, n.Table}.path(origin{n.Incarnation, n.Counter}, name) == path
+}
+
+// ShardOfTableID returns the shard that issued a table id.
+func ShardOfTableID(id uint64) uint32 { return uint32(id & (MaxShards - 1)) }
+
+func (c *Catalog) tableID(number uint64) uint64 { return number<<shardBits | uint64(c.shard) }
+
+// validName reports whether a name is safe in a URL and as a file name on any store.
+func validName(name string) bool {
+	for _, b := range []byte(name) {
+		letter := 'a' <= b|0x20 && b|0x20 <= 'z'
+		if digit := '0' <= b && b <= '9'; !letter && !digit && b != '.' && b != '_' && b != '-' {
+			return false
+		}
+	}
+	return name != "" && len(name) <= maxFileNameBytes
+}

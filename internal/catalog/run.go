@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Cell is the part of a table in which a key lives.
+type Cell struct {
+	Partition string
+	Window    int64
+}
+
+// Compare orders cells by partition, then window.
+func (a Cell) Compare(b Cell) int {
+	if a.Partition != b.Partition {
+		return strings.Compare(a.Partition, b.Partition)
+	}
+	return cmp.Compare(a.Window, b.Window)
+}
+
+// Detached returns the cell without its hold on the page that it was read from.
+func (a Cell) Detached() Cell { return Cell{strings.Clone(a.Partition), a.Window} }
+
+// A Place is where a run stands in its table. Within a cell, a higher position is newer.
+type Place struct {
+	Cell
+	Position uint64
+}
+
+// Less orders places as a listing does.
+func (a Place) Less(b Place) bool {
+	if c := a.Compare(b.Cell); c != 0 {
+		return c < 0
+	}
+	return a.Position < b.Position
+}
+
+// An origin is the token under which a run's files were written.
+type origin struct {
+	incarnation uint32
+	counter     uint64
+}
+
+// A Run is a view of one packed record:
+//
+//	length, partition, window, position, bytes, incarnation (4 bytes), counter, files
+//	file: name, bytes, rows, min key, max key, digest length (0 or 8), digest, blob
+//
+// Numbers are varints, and strings follow their lengths. A path is made from the origin and the name.
+type Run struct {
+	Place
+	Bytes  uint64
+	record string
+	filing string // The record from the incarnation on.
+}
+
+// A file is a view of one file of a run.
+type file struct {
+	name           string
+	bytes, rows    uint64
+	minKey, maxKey string
+	hasDigest      bool
+	digest         uint64
+	blob           string
+}
+
+// appendRun packs a run whose paths all start with prefixLen bytes of prefix.
+func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen int) []byte {
+	var bytes uint64
+	for _, f := range files {
+		bytes += f.GetBytes()
+	}
+	start := len(b)
+	b = appendPlace(b, at)
+	b = binary.AppendUvarint(b, bytes)
+	b = appendOrigin(b, from)
+	for _, f := range files {
+		b = appendString(b, f.GetPath()[prefixLen:])
+		b = binary.AppendUvarint(b, f.GetBytes())
+		b = binary.AppendUvarint(b, f.GetRows())
+		b = appendString(b, f.GetMinKey())
+		b = appendString(b, f.GetMaxKey())
+		if f.Digest == nil {
+			b = append(b, 0)
+		} else {
+			b = binary.LittleEndian.AppendUint64(append(b, 8), f.GetDigest())
+		}
+		b = appendString(b, f.GetBlob())
+	}
+	return frame(b, start)
+}
+
+func appendPlace(b []byte, at Place) []byte {
+	b = appendString(b, at.Partition)
+	b = binary.AppendVarint(b, at.Window)
+	return binary.AppendUvarint(b, at.Position)
+}
+
+func appendOrigin(b []byte, o origin) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, o.incarnation), o.counter)
+}
+
+func (r *reader) place() Place {
+	return Place{Cell{r.string(), r.varint()}, r.uvarint()}
+}
+
+func (r *reader) origin() origin { return origin{r.fixed32(), r.uvarint()} }
+
+func (r *reader) file() file {
+	f := file{name: r.string(), bytes: r.uvarint(), rows: r.uvarint(), minKey: r.string(), maxKey: r.string()}
+	if f.hasDigest = r.uvarint() != 0; f.hasDigest {
+		f.digest = r.fixed64()
+	}
+	f.blob = r.string()
+	return f
+}
+
+// eachRun yields the runs packed in s. The Run is reused.
+func eachRun(s string) func(yield func(*Run) bool) {
+	return func(yield func(*Run) bool) {
+		var run Run
+		for s != "" {
+			s = run.cut(s)
+			if !yield(&run) {
+				return
+			}
+		}
+	}
+}
+
+// cut reads the first record of s and returns the rest.
+func (run *Run) cut(s string) string {
+	outer := reader{rest: s}
+	r := reader{rest: outer.string()}
+	run.Place, run.Bytes = r.place(), r.uvarint()
+	run.record, run.filing = s[:len(s)-len(outer.rest)], r.rest
+	return outer.rest
+}
+
+func (run *Run) origin() origin {
+	r := reader{rest: run.filing}
+	return r.origin()
+}
+
+// files yields the run's files in key order.
+func (run *Run) files() func(yield func(file) bool) {
+	return func(yield func(file) bool) {
+		r := reader{rest: run.filing}
+		for r.origin(); r.rest != ""; {
+			if !yield(r.file()) {
+				return
+			}
+		}
+	}
+}
+
+// Unpack returns packed runs of a table as the API gives them.
+func Unpack(packed, root string, table uint64) []*tampv1.Run {
+	u := unpacker{folder: folder{root, table}, sizeHint: len(packed)}
+	runs := make([]*tampv1.Run, 0, defaultFanIn)
+	for run := range eachRun(packed) {
+		runs = append(runs, u.run(run, nil))
+	}
+	return runs
+}
+
+// An unpacker makes API messages in blocks, since allocation is most of their cost.
+type unpacker struct {
+	folder
+	sizeHint int
+	block    []unpacked
+	bytes    []byte
+}
+
+type unpacked struct {
+	run    tampv1.Run
+	file   tampv1.File
+	files  [1]*tampv1.File
+	digest uint64
+}
+
+// run unpacks the files that keep accepts, or all if it is nil. It returns nil if there are none.
+func (u *unpacker) run(run *Run, keep func(file) bool) *tampv1.Run {
+	var out *tampv1.Run
+	from := run.origin()
+	for f := range run.files() {
+		if keep != nil && !keep(f) {
+			continue
+		}
+		if len(u.block) == 0 {
+			u.block = make([]unpacked, defaultFanIn)
+		}
+		next := &u.block[0]
+		u.block = u.block[1:]
+		if out == nil {
+			out = &next.run
+			out.Partition, out.Window, out.Position, out.Files = run.Partition, run.Window, run.Position, next.files[:0]
+		}
+		m := &next.file
+		m.Path, m.Bytes, m.Rows = u.path(from, f.name), f.bytes, f.rows
+		m.MinKey, m.MaxKey, m.Blob = u.copy(f.minKey), u.copy(f.maxKey), u.copy(f.blob)
+		if f.hasDigest {
+			next.digest = f.digest
+			m.Digest = &next.digest
+		}
+		out.Files = append(out.Files, m)
+	}
+	return out
+}
+
+func (u *unpacker) copy(s string) []byte {
+	if s == "" {
+		return nil
+	}
+	if cap(u.bytes)-len(u.bytes) < len(s) {
+		u.bytes = make([]byte, 0, max(len(s), u.sizeHint/2))
+	}
+	start := len(u.bytes)
+	u.bytes = append(u.bytes, s...)
+	return u.bytes[start:len(u.bytes):len(u.bytes)]
+}

@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// snapshotVersion starts every snapshot. The layout is in wire/snapshot.proto.
+const snapshotVersion = 1
+
+// A frozen catalog is written out while the live one moves on.
+type frozen struct {
+	header *wire.CatalogHeader
+	images *btree.Map[uint64, *Image]
+	jobs   []Job
+	leases []*wire.SavedLease
+	pages  []verdictPage
+}
+
+// Freeze returns the state as it is now. It visits only the tables that changed since the last
+// call, and copies none of their files. Equal states write equal bytes.
+func (c *Catalog) Freeze() io.WriterTo {
+	for _, t := range c.stale {
+		t.stale = false
+		c.images.Set(t.table, t.Image())
+	}
+	c.stale = nil
+	f := &frozen{images: c.images.Copy()}
+	for _, j := range c.waiting {
+		f.jobs = append(f.jobs, *j)
+	}
+	for _, l := range c.leases.byDeadline {
+		saved := &wire.SavedLease{
+			Counter: l.counter, Kind: l.kind, Table: l.table.table, Owner: l.owner,
+			DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
+			Session: l.claim.Session, Call: l.claim.Call,
+		}
+		if l.job != nil {
+			saved.Job = l.job.ID
+			f.jobs = append(f.jobs, *l.job)
+		}
+		f.leases = append(f.leases, saved)
+	}
+	c.verdicts.epoch++
+	for _, p := range c.verdicts.pages {
+		f.pages = append(f.pages, *p)
+	}
+	f.header = &wire.CatalogHeader{
+		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings,
+		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
+		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
+	}
+	return f
+}
+
+func (f *frozen) WriteTo(to io.Writer) (int64, error) {
+	w := &snapshotWriter{out: bufio.NewWriterSize(to, 64<<10)}
+	w.length(snapshotVersion)
+	w.message(f.header)
+	f.images.Scan(func(_ uint64, im *Image) bool {
+		w.table(im)
+		return w.err == nil
+	})
+	for _, j := range sorted(f.jobs, func(j Job) uint64 { return j.ID }) {
+		w.message(&wire.SavedJob{
+			Id: j.ID, Table: j.Table.table, Partition: j.spans[0].Partition, Window: j.spans[0].Window,
+			Positions: j.Positions(), MayDropTombstones: j.mayDropTombstones,
+			Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
+		})
+	}
+	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {
+		w.message(l)
+	}
+	words := make([]uint64, 0, 2*verdictsPerPage)
+	for _, p := range sorted(f.pages, func(p verdictPage) uint64 { return p.number }) {
+		words = words[:0]
+		for _, v := range p.verdicts {
+			words = append(words, v.state, v.fingerprint)
+		}
+		w.message(&wire.SavedVerdicts{Number: p.number, ClosedMs: p.closedMs, Words: words})
+	}
+	return w.written, cmp.Or(w.err, w.out.Flush())
+}
+
+func sorted[T any](items []T, key func(T) uint64) []T {
+	return slices.SortedFunc(slices.Values(items), func(a, b T) int { return cmp.Compare(key(a), key(b)) })
+}
+
+// A snapshotWriter keeps its first error.
+type snapshotWriter struct {
+	out     *bufio.Writer
+	written int64
+	err     error
+}
+
+func (w *snapshotWriter) count(n int, err error) {
+	w.written += int64(n)
+	w.err = cmp.Or(w.err, err)
+}
+
+func (w *snapshotWriter) length(n int) {
+	w.count(w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(n))))
+}
+
+func (w *snapshotWriter) string(s string) {
+	w.length(len(s))
+	w.count(w.out.WriteString(s))
+}
+
+func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
+	b, err := m.MarshalVT()
+	w.count(0, err)
+	w.length(len(b))
+	w.count(w.out.Write(b))
+}
+
+func (w *snapshotWriter) table(im *Image) {
+	header := &wire.TableHeader{
+		Spec: im.spec, Version: im.version, LastPosition: im.lastPosition,
+		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused,
+		Collected: im.garbage.collected, Held: im.garbage.held,
+	}
+	im.producers.Scan(func(name string, sequence uint64) bool {
+		header.Producers = append(header.Producers, &wire.Producer{Name: name, Sequence: sequence})
+		return true
+	})
+	w.message(header)
+	im.runs.pages.Scan(func(p page) bool {
+		w.string(p.data)
+		return true
+	})
+	w.string("")
+	for _, body := range im.garbage.records {
+		w.string(body)
+	}
+	w.string("")
+}

@@ -1,0 +1,99 @@
+package catalog
+
+// A Sweep judges objects against one version of the catalog. It must be taken, by a linearizable
+// read, after the objects were seen. No rule uses an object's age.
+type Sweep struct {
+	root        string
+	incarnation uint32
+	lastCounter uint64
+	open        map[uint64]bool
+	images      map[uint64]*Image
+}
+
+// Sweep prepares to judge objects of some tables. It costs a visit to every open lease.
+func (c *Catalog) Sweep(tables []uint64) *Sweep {
+	s := &Sweep{
+		root: c.settings.GetRoot(), incarnation: c.Incarnation(), lastCounter: c.lastCounter,
+		open: make(map[uint64]bool, c.OpenLeases()), images: map[uint64]*Image{},
+	}
+	for _, l := range c.leases.byDeadline {
+		s.open[l.counter] = true
+	}
+	for _, id := range tables {
+		if t := c.tables[id]; t != nil && !t.deletingPaused {
+			s.images[id] = t.Image()
+		}
+	}
+	return s
+}
+
+// TakeSuspects returns the tables in which a lease has closed without committing since the last
+// call. It is a hint for where to sweep first, and no part of the replicated state.
+func (c *Catalog) TakeSuspects() []uint64 {
+	tables := c.suspects.Keys()
+	c.suspects.Clear()
+	return tables
+}
+
+// Orphans returns the paths that nothing can ever need: their token was issued and is closed, and
+// they are neither live nor waiting as garbage. It reads through each table that the paths name.
+func (s *Sweep) Orphans(paths []string) []string {
+	type key struct {
+		table uint64
+		from  origin
+		name  string
+	}
+	candidates := map[key]bool{}
+	keys := make([]key, len(paths))
+	tables := map[uint64]*Image{}
+	for i, path := range paths {
+		n, ok := ParsePath(s.root, path)
+		issued := ok && n.Incarnation == s.incarnation && n.Counter > 0 && n.Counter <= s.lastCounter
+		if image := s.images[n.Table]; issued && image != nil && !s.open[n.Counter] {
+			keys[i] = key{n.Table, origin{n.Incarnation, n.Counter}, n.Name}
+			candidates[keys[i]] = true
+			tables[n.Table] = image
+		}
+	}
+	for id, image := range tables {
+		for from, name := range image.known {
+			delete(candidates, key{id, from, name})
+		}
+	}
+	var orphans []string
+	for i, path := range paths {
+		if candidates[keys[i]] {
+			orphans = append(orphans, path)
+		}
+	}
+	return orphans
+}
+
+// known yields every file that is live or waiting as garbage.
+func (t *tableState) known(yield func(origin, string) bool) {
+	for run := range t.Runs {
+		from := run.origin()
+		for f := range run.files() {
+			if !yield(from, f.name) {
+				return
+			}
+		}
+	}
+	for body := range t.garbage.bodies {
+		for from, name := range parseGarbage(body).files {
+			if !yield(from, name) {
+				return
+			}
+		}
+	}
+}
+
+// bodies yields every record, held or not.
+func (g *garbageLog) bodies(yield func(string) bool) {
+	for _, h := range g.held {
+		if !yield(string(h.GetRecord())) {
+			return
+		}
+	}
+	g.records(func(_ uint64, body string) bool { return yield(body) })
+}

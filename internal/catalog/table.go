@@ -1,0 +1,190 @@
+package catalog
+
+import (
+	"math"
+
+	"github.com/tidwall/btree"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Table is a named set of files.
+type Table struct {
+	tableState
+	reserved Spans[*Job]
+	pins     btree.Set[uint64] // Their counters.
+
+	image     *Image // Nil if the table has changed since the last was made.
+	stale     bool   // It is in the catalog's stale list.
+	changedIn uint64 // The last entry that raised the version.
+}
+
+// tableState is the part of a table that an Image copies.
+type tableState struct {
+	folder
+	spec           *tampv1.TableSpec // Replaced, never changed.
+	version        uint64
+	lastPosition   uint64
+	dropped        bool
+	mergingPaused  bool
+	deletingPaused bool
+
+	runs      runList
+	producers *btree.Map[string, uint64]
+	garbage   garbageLog
+
+	size size
+	// Pairs of adjacent mergeable runs: merging them all would remove this many.
+	pairs             int64
+	jobs, quarantined int64
+}
+
+type size struct{ runs, files, bytes, rows uint64 }
+
+func (s *size) add(run *Run) {
+	s.runs++
+	s.bytes += run.Bytes
+	for f := range run.files() {
+		s.files++
+		s.rows += f.rows
+	}
+}
+
+var firstPlace = Place{Cell: Cell{Window: math.MinInt64}}
+
+// ID returns the table's id.
+func (t *tableState) ID() uint64 { return t.table }
+
+// Spec returns the table's spec, with defaults filled in. It must not be changed.
+func (t *tableState) Spec() *tampv1.TableSpec { return t.spec }
+
+// Dropped reports whether only the table's garbage is left.
+func (t *tableState) Dropped() bool { return t.dropped }
+
+// Merging reports whether the table's jobs may start.
+func (t *tableState) Merging() bool { return !t.mergingPaused && !t.dropped }
+
+// Backlog returns the number of runs that merging can still remove.
+func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
+
+// A quarantined run cannot join either neighbour.
+func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
+
+// Sequence returns a producer's last committed sequence, or 0.
+func (t *tableState) Sequence(producer string) uint64 {
+	sequence, _ := t.producers.Get(producer)
+	return sequence
+}
+
+// Mergeable reports whether a run is small enough to be an input, in bytes and in files.
+func (t *tableState) Mergeable(run *Run) bool {
+	p := t.spec.GetPolicy()
+	return run.Bytes < p.GetFullRunBytes() && len(run.record)*int(p.GetFanIn()) <= maxJobPackedBytes
+}
+
+// Runs yields every live run, in a listing's order. The Run is reused.
+func (t *tableState) Runs(yield func(*Run) bool) { t.runs.from(firstPlace)(yield) }
+
+// Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
+func (t *tableState) Around(s Span, margin int, buf []Run) []Run {
+	return t.runs.around(s, margin, buf)
+}
+
+// Reserved returns the spans that jobs hold.
+func (t *Table) Reserved() *Spans[*Job] { return &t.reserved }
+
+// Info describes the table.
+func (t *tableState) Info() *tampv1.Table {
+	return &tampv1.Table{
+		Id: t.table, Spec: t.spec, Version: t.version,
+		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
+		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
+		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
+		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused,
+	}
+}
+
+func (t *tableState) pairsIn(runs []Run) (pairs int64) {
+	for i := 1; i < len(runs); i++ {
+		if t.Mergeable(&runs[i-1]) && t.Mergeable(&runs[i]) {
+			pairs++
+		}
+	}
+	return pairs
+}
+
+// measure counts from scratch what the table keeps running totals of.
+func (t *tableState) measure() (s size, pairs int64) {
+	var previous Run
+	for run := range t.Runs {
+		if s.runs > 0 && previous.Cell == run.Cell && t.Mergeable(&previous) && t.Mergeable(run) {
+			pairs++
+		}
+		s.add(run)
+		previous = *run
+	}
+	return s, pairs
+}
+
+func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
+	t := &Table{tableState: tableState{
+		folder: folder{c.settings.GetRoot(), id}, spec: spec,
+		runs: newRunList(), producers: btree.NewMap[string, uint64](0),
+	}}
+	c.tables[id] = t
+	c.touch(t)
+	return t
+}
+
+// touch precedes every change to a table's state.
+func (c *Catalog) touch(t *Table) {
+	t.image = nil
+	if !t.stale {
+		t.stale = true
+		c.stale = append(c.stale, t)
+		c.images.Delete(t.table)
+	}
+}
+
+// raiseVersion gives the table a new version, once for each share.
+func (c *Catalog) raiseVersion(t *Table) {
+	c.touch(t)
+	if t.changedIn != c.entries {
+		t.changedIn = c.entries
+		t.version++
+	}
+}
+
+func (c *Catalog) setSize(t *Table, s size, pairs int64) {
+	c.gauges.files += int64(s.files - t.size.files)
+	c.gauges.pairs += pairs - t.pairs
+	t.size, t.pairs = s, pairs
+}
+
+// replaceRuns is the one way in which live runs change: those in s go, and packed ones come.
+func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
+	c.raiseVersion(t)
+	old := t.runs.around(s, 1, c.runs)
+	runs := old[len(old):]
+	var removed size
+	total := t.size
+	for i := range old {
+		if old[i].Position < s.First {
+			runs = append(runs, old[i])
+		} else if s.Holds(old[i].Position) {
+			removed.add(&old[i])
+		}
+	}
+	for run := range eachRun(string(packed)) {
+		total.add(run)
+		runs = append(runs, *run)
+	}
+	if n := len(old); n > 0 && old[n-1].Position > s.Last {
+		runs = append(runs, old[n-1])
+	}
+	total = size{total.runs - removed.runs, total.files - removed.files, total.bytes - removed.bytes, total.rows - removed.rows}
+	c.setSize(t, total, t.pairs-t.pairsIn(old)+t.pairsIn(runs))
+	t.runs.replace(s, packed)
+	c.runs = old
+	c.observer.Freed(t, runs)
+}
