@@ -91,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 		RootUserAccess:    cfg.AccessKey,
 		RootUserSecret:    cfg.SecretKey,
 		Region:            Region,
+		IAMService:        auth.NewIAMServiceSingle(auth.Account{Access: cfg.AccessKey, Secret: cfg.SecretKey, Role: auth.RoleAdmin}), // The default prints to stdout.
 		Ports:             []string{address},
 		KeepAlive:         true,
 		Quiet:             true,
