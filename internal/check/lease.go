@@ -142,11 +142,6 @@ func (c *Checker) resolveLife(l *lease) {
 	limit := deadline{progressed, millis(c.settings.GetNoProgressMs())}
 	if l.kind == pin {
 		limit = deadline{l.granted.sent, millis(c.settings.GetMaxPinMs())}
-		for _, t := range l.name.tables {
-			if t.dropped.received > l.granted.sent {
-				l.givenUp = min(l.givenUp, t.dropSent)
-			}
-		}
 	} else {
 		l.givenUp = min(l.givenUp, l.table.dropSent)
 	}

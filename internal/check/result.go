@@ -61,8 +61,10 @@ func (l *lease) flawOf(r *result) string {
 		}
 		for i, f := range out.files {
 			switch {
-			case !strings.HasPrefix(f.object.path, l.prefix) || f.object.path == l.prefix:
-				return "a file is outside the lease's prefix"
+			case !strings.HasPrefix(f.object.path, l.prefix) || !validName(f.object.path[len(l.prefix):]):
+				return "a path is not the lease's prefix and a plain name"
+			case f.rows == 0 || f.bytes == 0:
+				return "a file is empty"
 			case named[f.object]:
 				return "a path is given twice"
 			case f.minKey > f.maxKey || i > 0 && f.minKey <= out.files[i-1].maxKey:
@@ -72,25 +74,34 @@ func (l *lease) flawOf(r *result) string {
 		}
 	}
 	if l.kind == ingest {
+		if r.drops != (drops{}) || (r.step.producer == "") != (r.step.sequence == 0) {
+			return "an ingest has drops, or only one of a producer and a sequence"
+		}
 		return ""
 	}
 	in, out := totalOf(l.inputs), totalOf(r.runs)
 	dropped := r.drops.overwritten + r.drops.tombstones
 	switch {
-	case len(r.runs) > 1:
-		return "an attempt gives more than one run"
+	case len(r.runs) > 1 || r.step != (step{}):
+		return "an attempt gives more than one run, or a producer"
 	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
 		return "the outputs are outside the inputs' key range"
 	case in.rows != out.rows+dropped:
 		return "the rows do not add up"
-	case in.digested == in.files && out.digested == out.files && in.digest != out.digest+r.drops.digest:
+	case in.digested == in.files && (out.digested < out.files || in.digest != out.digest+r.drops.digest):
 		return "the digests do not add up"
-	case dropped > 0 && !l.table.newestWins():
+	case r.drops != (drops{}) && !l.table.newestWins():
 		return "an append-only table loses rows"
 	case r.drops.tombstones > 0 && !l.mayDropTombstones:
 		return "tombstones are dropped above older runs"
 	}
 	return ""
+}
+
+func validName(name string) bool {
+	return name != "" && len(name) <= 64 && !strings.ContainsFunc(name, func(r rune) bool {
+		return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '.' && r != '_' && r != '-'
+	})
 }
 
 type total struct {

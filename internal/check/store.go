@@ -70,10 +70,11 @@ func (c *Checker) addObject(at stamp, e *Object) {
 }
 
 // needOf says how long a listing's files must stay: for the delete delay, and while an earlier pin is held.
+// A pin that was asked for before the table was known to exist may be on another of the same name.
 func (c *Checker) needOf(t *table, r *read) need {
 	until := c.earliest(deadline{r.sent, millis(c.settings.GetDeleteDelayMs())})
 	for _, l := range t.name.pins {
-		if l.granted.received < r.sent && l.expiry.from+l.expiry.after > until {
+		if l.granted.received < r.sent && t.seen.received < l.granted.sent && l.expiry.from+l.expiry.after > until {
 			until = max(until, c.heldUntil(l))
 		}
 	}

@@ -1,0 +1,348 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func judge(play func(*script)) *Report {
+	c := New()
+	play(newScript(c.Add))
+	return c.Finish()
+}
+
+func TestEachRuleFires(t *testing.T) {
+	for _, test := range []struct {
+		promise int
+		rule    string
+		play    func(s *script)
+	}{
+		{1, "commit lost", func(s *script) { a := s.ingest(); s.ingest(); s.list(a) }},
+		{1, "version went back", func(s *script) { s.ingest(); s.ingest(); s.version = 0; s.ingest() }},
+		{1, "table id reused", func(s *script) { s.list(); s.spec = &tampv1.TableSpec{Name: "u"}; s.list() }},
+		{2, "stale read", func(s *script) { a := s.ingest(); s.ingest(); s.version--; s.list(a) }},
+		{2, "stale read", func(s *script) { // The two calls are in different stretches.
+			for range 2 * stretchOps {
+				l := s.begin()
+				s.lasting(time.Hour, func() { s.commit(l, committed, s.file(l, 1)) })
+				s.now = 0
+			}
+			s.now = time.Second
+			s.ingest()
+			s.version = 1
+			s.read(&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t"}}})
+		}},
+		{2, "table not found", func(s *script) {
+			s.list()
+			s.record(true, &Event_Read{&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t"}}}})
+		}},
+		{2, "dropped table found", func(s *script) { s.drop(); s.list() }},
+		{3, "ancestor listed", func(s *script) { a, b := s.ingest(), s.ingest(); s.list(s.merge(a, b), b) }},
+		{3, "mixed versions", func(s *script) { a, b := s.ingest(), s.ingest(); s.now, s.version = 0, 1; s.list(a, b) }},
+		{3, "uncommitted file listed", func(s *script) { l := s.begin(); a := s.file(l, 1); s.commit(l, late, a); s.list(a) }},
+		{3, "uncommitted file listed", func(s *script) { a := s.ingest(); a.Files[0].Bytes++; s.list(a) }},
+		{3, "listing out of order", func(s *script) { a, b := s.ingest(), s.ingest(); s.list(b, a) }},
+		{3, "ingest not newest", func(s *script) { s.position = 5; a := s.ingest(); s.position = 0; s.list(s.ingest(), a) }},
+		{3, "run moved", func(s *script) { a := s.ingest(); a.Window = 7; s.list(a) }},
+		{3, "filter ignored", func(s *script) {
+			s.read(&Read{Runs: []*tampv1.Run{s.ingest()}, Request: &Read_List{&tampv1.ListFilesRequest{Partition: new("p")}}})
+		}},
+		{3, "inputs not adjacent", func(s *script) { a, b, c := s.ingest(), s.ingest(), s.ingest(); s.list(s.merge(a, c), b) }},
+		{3, "inputs out of order", func(s *script) { a, b := s.ingest(), s.ingest(); s.merge(b, a) }},
+		{3, "input replaced twice", func(s *script) { a, b := s.ingest(), s.ingest(); s.merge(a, b); s.merge(a, b) }},
+		{3, "unknown input", func(s *script) { s.poll(s.file(s.begin(), 1)) }},
+		{3, "output misplaced", func(s *script) {
+			a, b, c := s.ingest(), s.ingest(), s.ingest()
+			out := s.merge(a, b)
+			out.Position = 9
+			s.list(c, out)
+		}},
+		{3, "tombstones dropped early", func(s *script) {
+			a, b := s.ingest(), s.ingest()
+			s.list(a, b)
+			l := s.grant(pollCall(), &tampv1.Job{Inputs: []*tampv1.Run{b}, MayDropTombstones: true})
+			s.commit(l, committed, s.output(l))
+		}},
+		{3, "wrong rows", func(s *script) { // The older value wins the merge.
+			out := s.merge(s.put(s.ingest(), "a=1"), s.put(s.ingest(), "a=2"))
+			s.read(&Read{Runs: []*tampv1.Run{s.put(out, "a=1")}, Scanned: true})
+		}},
+		{3, "wrong rows", func(s *script) { // A deleted key comes back.
+			out := s.merge(s.put(s.ingest(), "a=1"), s.put(s.ingest(), "a="))
+			s.read(&Read{Runs: []*tampv1.Run{s.put(out, "a=1")}, Scanned: true})
+		}},
+		{3, "wrong rows", func(s *script) { // An append-only table loses one of two equal rows.
+			s.spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+			out := s.merge(s.put(s.ingest(), "a=1"), s.put(s.ingest(), "a=1"))
+			s.read(&Read{Runs: []*tampv1.Run{s.put(out, "a=1")}, Scanned: true})
+		}},
+		{3, "object changed", func(s *script) { s.put(s.put(s.ingest(), "a=1"), "a=2") }},
+		{4, "token reused", func(s *script) { s.begin(); s.counter--; s.begin() }},
+		{4, "input granted twice", func(s *script) { l := s.poll(s.ingest()); s.retry(l); s.renew(l, renewed) }},
+		{4, "input granted twice", func(s *script) { a := s.ingest(); s.merge(a); s.now += time.Hour; s.poll(a) }},
+		{5, "bad result committed", func(s *script) { l := s.poll(s.ingest(), s.ingest()); s.commit(l, committed, s.file(l, 1)) }},
+		{5, "bad result committed", func(s *script) { s.commit(s.begin(), committed, s.file(s.begin(), 1)) }},
+		{5, "sound result refused", func(s *script) { l := s.begin(); s.commit(l, invalid, s.file(l, 1)) }},
+		{5, "sound call refused", func(s *script) {
+			s.exchange(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken()}), &tampv1.Answer{Refusal: &tampv1.Refusal{}})
+		}},
+		{6, "unissued token", func(s *script) { s.renew(&tampv1.Lease{}, renewed) }},
+		{6, "token disowned", func(s *script) { s.renew(s.begin(), invalid) }},
+		{6, "wrong verdict", func(s *script) { s.commit(s.begin(), renewed) }},
+		{6, "closed token accepted", func(s *script) { l := s.begin(); s.release(l); s.commit(l, committed, s.file(l, 1)) }},
+		{6, "committed twice", func(s *script) {
+			l := s.begin()
+			s.commit(l, committed, s.file(l, 1))
+			s.commit(l, alreadyCommitted, s.file(l, 1))
+		}},
+		{6, "commit invented", func(s *script) { s.renew(s.begin(), alreadyCommitted) }},
+		{6, "commit denied", func(s *script) { l := s.begin(); a := s.file(l, 1); s.commit(l, committed, a); s.commit(l, late, a) }},
+		{6, "false duplicate", func(s *script) { l := s.poll(s.ingest()); s.now += time.Minute; s.renew(l, duplicate) }},
+		{6, "missed duplicate", func(s *script) {
+			old := s.poll(s.ingest())
+			s.now += time.Minute
+			l := s.retry(old)
+			s.commit(l, committed, s.output(l))
+			s.commit(old, late, s.output(old))
+		}},
+		{6, "verdict forgotten", func(s *script) { l := s.begin(); s.now += time.Minute; s.renew(l, tooOld) }},
+		{6, "input replayed", func(s *script) { s.produce(1, committed); s.produce(1, committed) }},
+		{6, "sequence skipped", func(s *script) { s.produce(1, committed); s.produce(3, committed) }},
+		{6, "sequence misread", func(s *script) {
+			s.produce(1, committed)
+			s.read(&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t", Producer: "p"}}})
+		}},
+		{7, "lease ended early", func(s *script) {
+			l := s.begin()
+			s.now += 8 * time.Second
+			s.renew(l, renewed)
+			s.now += 8 * time.Second
+			s.renew(l, late)
+		}},
+		{7, "reassigned early", func(s *script) { l := s.poll(s.ingest()); s.now += 9 * time.Second; s.retry(l) }},
+		{7, "late reassignment", func(s *script) { l := s.poll(s.ingest()); s.idle(leaseTime + 1100*time.Millisecond); s.retry(l) }},
+		{7, "late reassignment", func(s *script) {
+			s.poll(s.ingest())
+			s.fault(&Fault{Effect: Effect_EFFECT_FAILOVER})
+			s.idle(14 * time.Second)
+		}},
+		{8, "result throttled", func(s *script) {
+			s.exchange(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken()}),
+				&tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})
+		}},
+		{8, "result made late", func(s *script) {
+			l := s.begin()
+			s.fault(&Fault{Effect: Effect_EFFECT_OVERLOAD})
+			s.lasting(time.Minute, func() { s.commit(l, late, s.file(l, 1)) })
+		}},
+		{9, "late job start", func(s *script) {
+			a, b := s.ingest(), s.ingest()
+			s.now -= time.Millisecond
+			s.idle(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
+		{10, "slow commits", func(s *script) {
+			for i := range 100 {
+				l := s.poll(s.ingest())
+				s.lasting(time.Millisecond+time.Duration(i/98)*3*time.Second, func() { s.commit(l, committed, s.output(l)) })
+			}
+		}},
+		{11, "foreign object deleted", func(s *script) { s.remove("tamp/00000002/1/1-a") }},
+		{11, "open output deleted", func(s *script) { s.remove(pathOf(s.file(s.begin(), 1))) }},
+		{11, "live file deleted", func(s *script) { a := s.ingest(); s.now += time.Hour; s.remove(pathOf(a)) }},
+		{11, "deleted without the delay", func(s *script) { a := s.ingest(); s.now += time.Hour; s.merge(a); s.remove(pathOf(a)) }},
+		{11, "listed file deleted", func(s *script) {
+			a := s.ingest()
+			pin := s.pin()
+			s.list(a)
+			s.merge(a)
+			s.now += 2 * deleteDelay
+			s.remove(pathOf(a))
+			s.renew(pin, renewed)
+		}},
+		{11, "garbage left", func(s *script) {
+			a := s.ingest()
+			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(a), pathOf(s.merge(a))}}})
+		}},
+		{11, "live file missing", func(s *script) { s.ingest(); s.record(true, &Event_Inventory{&Inventory{}}) }},
+	} {
+		t.Run(test.rule, func(t *testing.T) {
+			report := judge(test.play)
+			if !slices.ContainsFunc(report.Violations, func(v Violation) bool {
+				return v.Promise == test.promise && v.Rule == test.rule && len(v.Events) > 0
+			}) {
+				t.Errorf("want promise %d broken, got %v", test.promise, report.Err())
+			}
+		})
+	}
+}
+
+func TestSoundHistoriesPass(t *testing.T) {
+	for name, play := range map[string]func(s *script){
+		"merges in any order": func(s *script) {
+			a, b, c, d := s.put(s.ingest(), "a=1"), s.put(s.ingest(), "b=1"), s.put(s.ingest(), "a=2"), s.put(s.ingest(), "b=")
+			newer := s.put(s.merge(c, d), "a=2", "b=")
+			s.read(&Read{Runs: []*tampv1.Run{a, b, newer}, Scanned: true})
+			older := s.put(s.merge(a, b), "a=1", "b=1")
+			s.read(&Read{Runs: []*tampv1.Run{older, newer}, Scanned: true})
+			s.now += deleteDelay
+			s.remove(pathOf(a))
+			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(older), pathOf(newer), "another/object"}}})
+		},
+		"an unanswered ingest commits late": func(s *script) {
+			l := s.begin()
+			a := s.file(l, 1)
+			s.commit(l, unanswered, a)
+			s.list()
+			s.version++
+			s.list(a)
+		},
+		"an unanswered job leaves no output": func(s *script) {
+			a, b, c := s.ingest(), s.ingest(), s.ingest()
+			l := s.grant(pollCall(), &tampv1.Job{Inputs: []*tampv1.Run{a}, MayDropTombstones: true})
+			s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Drops: &tampv1.Drops{Tombstones: 1}}), unanswered)
+			s.list(a, b, c)
+			s.version++
+			s.list(b, c)
+		},
+		"a retry hears of its own commit": func(s *script) {
+			l := s.begin()
+			a := s.file(l, 1)
+			s.commit(l, unanswered, a)
+			s.version++
+			s.commit(l, alreadyCommitted, a)
+			s.commit(l, invalid, s.file(l, 1))
+			s.list(a)
+		},
+		"a zombie is a duplicate": func(s *script) {
+			old := s.poll(s.ingest())
+			s.idle(leaseTime + 900*time.Millisecond)
+			l, orphan := s.retry(old), s.output(old)
+			s.commit(l, invalid, s.file(l, 5))
+			s.commit(l, committed, s.output(l))
+			s.commit(old, duplicate, orphan)
+			s.remove(pathOf(orphan))
+		},
+		"a release frees the inputs at once": func(s *script) { l := s.poll(s.ingest()); s.release(l); s.retry(l) },
+		"a failover allows two seconds more": func(s *script) {
+			l := s.poll(s.ingest())
+			s.fault(&Fault{Effect: Effect_EFFECT_FAILOVER})
+			s.idle(leaseTime + 2900*time.Millisecond)
+			s.retry(l)
+		},
+		"an outage suspends the bounds": func(s *script) {
+			l := s.poll(s.ingest())
+			s.fault(&Fault{Effect: Effect_EFFECT_OUTAGE})
+			s.idle(time.Minute)
+			s.retry(l)
+		},
+		"a clock jump shortens a lease by its length": func(s *script) {
+			l := s.begin()
+			s.fault(&Fault{JumpNs: int64(time.Second)})
+			s.now += leaseTime - time.Second
+			s.renew(l, late)
+		},
+		"a replayed input is a duplicate": func(s *script) { s.produce(1, committed); s.produce(1, duplicate); s.produce(3, invalid) },
+		"a key filter leaves out other files": func(s *script) {
+			s.ingest()
+			s.read(&Read{Request: &Read_List{&tampv1.ListFilesRequest{MinKey: []byte("zz")}}})
+		},
+		"a dropped table's files go after the delay": func(s *script) { a := s.ingest(); s.drop(); s.now += deleteDelay; s.remove(pathOf(a)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := judge(play).Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestHistoryWithoutSettingsIsRefused(t *testing.T) {
+	if New().Finish().Err() == nil {
+		t.Error("an empty history passed")
+	}
+}
+
+// burst writes a history of jobs of 10 inputs at 500 a second, half of them on one table, with a
+// listing after every 50. Each table keeps its outputs, so listings grow.
+func burst(tb testing.TB, jobs int) []byte {
+	tb.Helper()
+	var file bytes.Buffer
+	w := NewWriter(&file)
+	root := newScript(w.Add)
+	tables, live := make([]script, 101), make([][]*tampv1.Run, 101)
+	for i := range tables {
+		tables[i] = script{add: w.Add, callTime: 100 * time.Microsecond, id: uint64(i), spec: &tampv1.TableSpec{Name: fmt.Sprint(i)}}
+	}
+	for job := range jobs {
+		i := job % 2 * (1 + job/2%100)
+		s := &tables[i]
+		s.now, s.counter = time.Duration(job)*2*time.Millisecond, root.counter
+		l := s.begin()
+		inputs := make([]*tampv1.Run, 10)
+		for j := range inputs {
+			inputs[j] = s.file(l, 1)
+		}
+		s.commit(l, committed, inputs...)
+		live[i] = append(live[i], s.merge(inputs...))
+		if job%50 == 1 || job%5000 == 0 {
+			s.list(live[i]...)
+		}
+		root.counter = s.counter
+	}
+	if err := w.Flush(); err != nil {
+		tb.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func checkFile(file []byte) (*Report, error) {
+	c := New()
+	err := ReadHistory(bytes.NewReader(file), c.Add)
+	return c.Finish(), err
+}
+
+func TestHistoryFileRoundTrips(t *testing.T) {
+	file := burst(t, 2000)
+	report, err := checkFile(file)
+	if err != nil || report.Err() != nil || report.Acknowledged != 4000 || report.Verified["listings"] != 41 {
+		t.Errorf("got %+v, %v", report, err)
+	}
+	if _, err := checkFile(file[:len(file)-1]); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("a cut file gave %v", err)
+	}
+	if _, err := checkFile(file[1:]); err == nil {
+		t.Error("a file without the header was read")
+	}
+}
+
+func FuzzHistoryFile(f *testing.F) {
+	f.Add(burst(f, 2))
+	f.Add([]byte(fileHeader + "\xff\xff\xff\x7f"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if report, _ := checkFile(file); len(report.Violations) > 12*maxViolationsPerPromise {
+			t.Errorf("%d violations were kept", len(report.Violations))
+		}
+	})
+}
+
+// BenchmarkTenMinutes checks what 500 jobs a second leave in ten minutes.
+func BenchmarkTenMinutes(b *testing.B) {
+	file := burst(b, 300_000)
+	b.SetBytes(int64(len(file)))
+	for b.Loop() {
+		report, err := checkFile(file)
+		if err = errors.Join(err, report.Err()); err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(report.Verified["listings"]), "listings")
+		b.ReportMetric(float64(report.Verified["listed runs"]), "listed-runs")
+	}
+}
