@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -79,7 +80,7 @@ func (c *Census) Proof() (Proof, bool) {
 	case c.complete() && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
 		// A committed entry is on a majority, so on some intact disk, and the best log has it.
 		return best, true
-	case c.complete() && best.Target == Position{} && c.count(wire.Origin_ORIGIN_EMPTY) < len(c.members):
+	case c.complete() && best.Target == Position{} && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
 		// The group's birth: init has reached a member, and nobody has an entry yet.
 		return best, true
 	case hasBarrier && len(c.standings)-1 >= c.majority():
@@ -101,13 +102,13 @@ func (c *Census) Trust() error {
 
 // trustworthy reports whether an override has enough to go on.
 func (c *Census) trustworthy() bool {
-	held := c.count(wire.Origin_ORIGIN_RECOVERED)
+	held := c.holding()
 	return held >= c.majority() || c.complete() && held > 0
 }
 
 // String tells the operator why there is no proof, and what to do.
 func (c *Census) String() string {
-	held := c.count(wire.Origin_ORIGIN_RECOVERED)
+	held := c.holding()
 	switch {
 	case !c.complete() && c.trustworthy():
 		return fmt.Sprintf("no reply from members %v. Start them; if they are lost for good, override, "+
@@ -116,8 +117,9 @@ func (c *Census) String() string {
 		return fmt.Sprintf("no reply from members %v, and only %d of %d disks are known to hold data. "+
 			"Start those members, with empty disks if theirs are lost", c.Missing(), held, len(c.members))
 	case held > 0:
-		return fmt.Sprintf("only %d of %d disks hold data, so acknowledged changes may be lost. "+
-			"Bring the lost disks back, or override to go on with what is left", held, len(c.members))
+		return fmt.Sprintf("%d of %d disks are empty, damaged or old copies, so acknowledged changes may be lost. "+
+			"Bring the right disks back, or override to go on with what is left",
+			len(c.members)-c.count(wire.Origin_ORIGIN_RECOVERED), len(c.members))
 	default:
 		return "every member's disk is empty or damaged. Bring a disk back, or make a new cluster"
 	}
@@ -127,10 +129,13 @@ func (c *Census) complete() bool { return len(c.standings) == len(c.members) }
 
 func (c *Census) majority() int { return len(c.members)/2 + 1 }
 
-func (c *Census) count(origin wire.Origin) int {
+// holding counts the disks that hold a log, however old.
+func (c *Census) holding() int { return c.count(wire.Origin_ORIGIN_RECOVERED, wire.Origin_ORIGIN_OLD) }
+
+func (c *Census) count(origins ...wire.Origin) int {
 	n := 0
 	for _, s := range c.standings {
-		if s.GetOrigin() == origin {
+		if slices.Contains(origins, s.GetOrigin()) {
 			n++
 		}
 	}

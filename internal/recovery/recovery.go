@@ -45,6 +45,15 @@ func Intact(state *wire.DiskState, marker *wire.SyncMarker) bool {
 	return marker != nil && state.GetMarker() != nil && (is(state.GetMarker()) || is(state.GetPreviousMarker()))
 }
 
+// Origin says how far a disk that is not Intact can be relied on. A marker that does not fit it shows
+// that it is old, unless a recovery had begun and was about to remove the marker.
+func Origin(state *wire.DiskState, marker *wire.SyncMarker) wire.Origin {
+	if marker != nil && state.GetMarker() != nil {
+		return wire.Origin_ORIGIN_OLD
+	}
+	return state.GetOrigin()
+}
+
 const eraShift = 32
 
 // Era counts overrides, loosely: each one raises the term into a later era. Raft's guarantees hold

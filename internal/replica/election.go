@@ -44,8 +44,11 @@ func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
 
 // restartElectionTimer allows more time where votes take long to sync.
 func (r *Replica) restartElectionTimer() {
-	r.election.timer = r.between(minTimeoutTicks, maxTimeoutTicks+min(2*r.disk.tookTicks, 2*maxTimeoutTicks))
+	r.election.timer = r.between(minTimeoutTicks, maxTimeoutTicks+r.syncAllowance())
 }
+
+// syncAllowance is capped, because the last write may have been a stall that is over.
+func (r *Replica) syncAllowance() uint64 { return 2 * min(r.disk.tookTicks, maxTimeoutTicks) }
 
 func (r *Replica) changeState(s *raft.SoftState) {
 	e := &r.election
@@ -64,7 +67,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 		}
 	case s.RaftState == raft.StateCandidate:
 		// A split vote is retried quickly at first, then slowly enough for any network or disk.
-		wait := (maxRetryTicks + 2*r.disk.tookTicks) << min(e.candidacies, 4)
+		wait := (maxRetryTicks + r.syncAllowance()) << min(e.candidacies, 4)
 		e.timer = r.between(wait, 2*wait)
 		e.candidacies++
 	case was == raft.StateLeader && e.first.Term == r.log.term:

@@ -231,7 +231,7 @@ func (n *node) SaveSnapshot(file uint64, state io.WriterTo) {
 func (n *node) FetchSnapshot(from, source, file uint64) {
 	w, donor := n.world, n.world.nodes[from-1]
 	state, ok := donor.disk.files[source]
-	n.onDisk(w.about(w.snapshotTime), func() {
+	n.onDisk(w.about(w.snapshotTime)+w.fetchTime, func() {
 		if !ok || source == donor.disk.rotten || !donor.up() || w.cut[from][n.id] || w.cut[n.id][from] {
 			n.replica.SnapshotFetched(w.now, file, nil, errors.New("the copy broke off"))
 			return

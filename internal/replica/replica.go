@@ -102,6 +102,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 		r.disk.marker = boot.Marker
 		r.startAfterWrite()
 	} else {
+		r.origin = recovery.Origin(state, boot.Marker)
 		r.beginRecovery()
 	}
 	return r

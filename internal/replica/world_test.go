@@ -29,12 +29,12 @@ type world struct {
 	// Each message is held for up to a second with this chance.
 	straggle float64
 
-	// Each leader proposes an entry of this size with this chance a tick, and each node reads with this one.
-	entryBytes        int
-	writing, reading  float64
-	entriesAtOnce     int
-	snapshotTime      time.Duration
-	snapshotExtraSize uint64
+	// The chances, each tick, that a leader proposes entriesAtOnce entries and that a node reads.
+	writing, reading          float64
+	entriesAtOnce, entryBytes int
+	// Saving or fetching a snapshot takes about snapshotTime, and fetching fetchTime more.
+	snapshotTime, fetchTime time.Duration
+	snapshotExtraSize       uint64
 
 	// watch sees each message sent, and returns an extra delay for it.
 	watch func(from *node, m *wire.RaftMessage) time.Duration

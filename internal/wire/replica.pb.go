@@ -31,6 +31,8 @@ const (
 	Origin_ORIGIN_INIT Origin = 1
 	// From a finished recovery.
 	Origin_ORIGIN_RECOVERED Origin = 2
+	// From a finished recovery, but a sync marker has shown that later writes are missing.
+	Origin_ORIGIN_OLD Origin = 3
 )
 
 // Enum value maps for Origin.
@@ -39,11 +41,13 @@ var (
 		0: "ORIGIN_EMPTY",
 		1: "ORIGIN_INIT",
 		2: "ORIGIN_RECOVERED",
+		3: "ORIGIN_OLD",
 	}
 	Origin_value = map[string]int32{
 		"ORIGIN_EMPTY":     0,
 		"ORIGIN_INIT":      1,
 		"ORIGIN_RECOVERED": 2,
+		"ORIGIN_OLD":       3,
 	}
 )
 
@@ -1214,11 +1218,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vfailed_file\x18\x02 \x01(\x06R\n" +
 	"failedFile\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term*A\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term*Q\n" +
 	"\x06Origin\x12\x10\n" +
 	"\fORIGIN_EMPTY\x10\x00\x12\x0f\n" +
 	"\vORIGIN_INIT\x10\x01\x12\x14\n" +
-	"\x10ORIGIN_RECOVERED\x10\x02B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x10ORIGIN_RECOVERED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"ORIGIN_OLD\x10\x03B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once

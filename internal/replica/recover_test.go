@@ -1,0 +1,180 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/replica"
+)
+
+func (n *node) override() (err error) {
+	n.deliver(func() { err = n.replica.Override(n.world.now) })
+	return err
+}
+
+// waits reports whether a node stays in recovery, and gives the operator this advice.
+func (n *node) waits(advice string) bool {
+	n.world.run(5 * time.Second)
+	return n.recovering() && strings.Contains(n.replica.Status().Recovery, advice)
+}
+
+func TestTwoOfThreeResumeAfterProcessCrashes(t *testing.T) {
+	for seed := range uint64(20) {
+		w := running(t, seed, 3)
+		w.runUntil(time.Second, func() bool { return w.nodes[1].writing != nil })
+		for _, n := range w.nodes {
+			n.crash()
+		}
+		w.nodes[1].start()
+		w.nodes[2].start()
+		w.require(t, w.progresses(time.Second), "the two did not resume")
+	}
+}
+
+func TestAfterAPowerCutTheGroupWaitsForEveryMemberAndNamesIt(t *testing.T) {
+	w := running(t, 1, 3)
+	w.powerCut()
+	w.nodes[0].start()
+	w.nodes[2].start()
+	w.require(t, w.nodes[0].waits("no reply from members [2]"), "the member did not wait")
+	w.require(t, slices.Equal(w.nodes[2].replica.Status().WaitingFor, []uint64{2}), "the missing member is not named")
+	w.nodes[1].start()
+	w.require(t, w.progresses(time.Second) && len(w.history) == 1, "the group did not resume")
+}
+
+func TestOneOfFiveRecoversWhileAnotherIsDead(t *testing.T) {
+	w := running(t, 1, 5)
+	w.nodes[4].crash()
+	w.nodes[3].loseDisk(fakeDisk{})
+	w.nodes[3].start()
+	w.require(t, w.progresses(time.Second), "the member did not recover")
+}
+
+// forgetCommits commits entries on members 1 and 2 alone, stops 1, and rolls 2 back to before them.
+func forgetCommits(w *world) {
+	w.isolate(w.nodes[2], true, true)
+	old := w.nodes[1].disk.clone()
+	w.run(5 * time.Second)
+	w.nodes[0].crash()
+	w.nodes[1].loseDisk(old)
+	w.heal()
+	w.nodes[1].start()
+}
+
+func TestARolledBackMemberWaitsForTheOnlyCopy(t *testing.T) {
+	w := running(t, 1, 3)
+	forgetCommits(w)
+	w.require(t, w.nodes[1].waits("no reply from members [1]") && w.leader() == nil, "the two went on without the entries")
+	w.nodes[0].start()
+	w.require(t, w.progresses(2*time.Second), "the group did not resume")
+}
+
+func TestAMemberThatReturnsAfterAnOverrideDropsWhatWasLost(t *testing.T) {
+	for name, away := range map[string]time.Duration{"before a snapshot": 0, "after one": 15 * time.Second} {
+		for _, rebooted := range []bool{false, true} {
+			w := running(t, 1, 3)
+			forgetCommits(w)
+			w.run(time.Second)
+			w.require(t, w.nodes[1].override() == nil && w.progresses(time.Second), "the override did not end the wait")
+			w.run(away)
+			if rebooted {
+				w.nodes[0].reboot()
+			}
+			w.nodes[0].start()
+			w.require(t, w.progresses(2*time.Second), "the member did not rejoin "+name)
+			w.require(t, len(w.history) == 2 && w.nodes[0].machine.state.incarnation != 0, "there is not exactly one new incarnation")
+		}
+	}
+}
+
+func TestOneOverrideCoversEveryWaitingMemberAndComesBeforeAnyNewEntry(t *testing.T) {
+	w := running(t, 1, 5)
+	w.powerCut()
+	for _, n := range w.nodes[2:] {
+		n.start()
+	}
+	w.run(time.Second)
+	cutAt := w.now
+	w.require(t, w.nodes[3].override() == nil, "the override was refused")
+	// The first leader dies before its override entry can commit.
+	w.runUntil(time.Second, func() bool { return w.nodes[2].replica.Status().Leader != 0 })
+	first := w.nodes[w.nodes[2].replica.Status().Leader-1]
+	first.crash()
+	first.start()
+	w.runUntil(3*time.Second, func() bool {
+		for _, n := range w.nodes[2:] {
+			w.require(t, n.machine.state.incarnation != 0 || n.machine.state.proposedAt < cutAt, "an entry came before the override's")
+		}
+		return false
+	})
+	w.require(t, w.progresses(time.Second) && len(w.history) == 2, "the three did not resume in one new incarnation")
+}
+
+func TestAnOverrideNeedsAMajorityOfDisksWithData(t *testing.T) {
+	w := running(t, 1, 3)
+	w.require(t, w.leader().override() == nil && w.progresses(time.Second) && len(w.history) == 1, "an override changed a healthy group")
+	w.nodes[0].crash()
+	w.nodes[1].loseDisk(fakeDisk{})
+	w.nodes[1].start()
+	w.require(t, w.nodes[1].waits("Start those members") && w.nodes[1].override() != nil, "one disk of three was trusted")
+}
+
+func TestAMajorityOfLostDisksNeedsAnOverrideEvenAfterAnotherInit(t *testing.T) {
+	w := running(t, 1, 3)
+	for _, n := range w.nodes[:2] {
+		n.loseDisk(fakeDisk{})
+		n.disk.apply(replica.Birth())
+	}
+	w.startAll()
+	w.require(t, w.nodes[0].waits("2 of 3 disks"), "the two made a new group")
+	w.require(t, w.nodes[0].override() == nil && w.progresses(2*time.Second) && len(w.history) == 2, "the override did not end the wait")
+}
+
+func TestEmptyDisksNeverStartAGroup(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := running(t, 1, size)
+		for _, n := range w.nodes {
+			n.loseDisk(fakeDisk{})
+		}
+		w.startAll()
+		w.require(t, w.nodes[0].waits("every member's disk is empty") && w.nodes[0].override() != nil, "the group started from nothing")
+	}
+}
+
+func TestASingleMemberNoticesAnOldCopyOfItsDisk(t *testing.T) {
+	w := running(t, 1, 1)
+	n := w.nodes[0]
+	old := n.disk.clone()
+	w.run(time.Second)
+	n.loseDisk(old)
+	for range 2 {
+		n.start()
+		w.require(t, n.waits("old copies"), "the member trusted the copy")
+		n.reboot()
+	}
+	n.start()
+	w.require(t, n.override() == nil && w.progresses(time.Second) && len(w.history) == 2, "the override did not end the wait")
+}
+
+func TestAReplacedMachineThatReturnsMustRecover(t *testing.T) {
+	w := running(t, 1, 3)
+	n := w.nodes[1]
+	n.crash()
+	disk, marker := n.disk.clone(), n.marker
+	n.loseDisk(fakeDisk{})
+	n.reboot()
+	n.start()
+	w.require(t, w.progresses(time.Second), "the replacement did not recover")
+	w.isolate(w.nodes[2], true, true)
+	w.run(time.Second)
+	w.nodes[0].crash()
+	w.nodes[2].crash()
+	n.loseDisk(disk)
+	n.marker = marker
+	w.heal()
+	n.start()
+	w.nodes[2].start()
+	w.require(t, n.waits("no reply from members [1]"), "the old machine took part without the replacement's entries")
+}
