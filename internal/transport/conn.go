@@ -25,7 +25,7 @@ func (s *sharedConn) Invoke(ctx context.Context, method string, request, reply a
 	if err != nil {
 		return err
 	}
-	return conn.Invoke(ctx, method, request, reply, options...)
+	return explainDrop(ctx, conn.Invoke(ctx, method, request, reply, options...))
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -34,7 +34,26 @@ func (s *sharedConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, metho
 	if err != nil {
 		return nil, err
 	}
-	return conn.NewStream(ctx, desc, method, options...)
+	stream, err := conn.NewStream(ctx, desc, method, options...)
+	if err != nil {
+		return nil, explainDrop(ctx, err)
+	}
+	return sharedStream{stream, ctx}, nil
+}
+
+type sharedStream struct {
+	grpc.ClientStream
+	caller context.Context
+}
+
+func (s sharedStream) RecvMsg(m any) error { return explainDrop(s.caller, s.ClientStream.RecvMsg(m)) }
+
+// explainDrop makes a call that a drop cut off worth retrying. gRPC says that it was cancelled.
+func explainDrop(caller context.Context, err error) error {
+	if status.Code(err) == codes.Canceled && caller.Err() == nil {
+		return status.Error(codes.Unavailable, "the member that holds this shard is unreachable; try again")
+	}
+	return err
 }
 
 func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {

@@ -1,0 +1,228 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const cluster = 7
+
+// far is member 2. It records the ids of the forwards that reach it.
+type far struct {
+	genesis  *tampv1.Genesis
+	address  string
+	ids      chan uint64
+	snapshot []byte
+}
+
+func (f *far) Genesis() *tampv1.Genesis { return f.genesis }
+func (f *far) ID() uint64               { return 2 }
+func (f *far) Greeted(uint64)           {}
+func (f *far) Founded(uint64) bool      { return true }
+
+func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
+	for _, forward := range parcel.Forwards {
+		f.ids <- forward.Ids[0]
+	}
+}
+
+func (f *far) CopySnapshot(_ uint32, file uint64, w io.Writer) error {
+	if file != 1 {
+		return errors.New("no such file")
+	}
+	_, err := w.Write(f.snapshot)
+	return err
+}
+
+func startFar(t *testing.T) *far {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &far{
+		address: listener.Addr().String(), ids: make(chan uint64, 1<<16),
+		snapshot: bytes.Repeat([]byte("state"), maxChunkBytes),
+		// The address is wrong on purpose: every test reaches it through the override.
+		genesis: &tampv1.Genesis{ClusterId: cluster, Members: []*tampv1.Member{{Id: 1, Name: "near"}, {Id: 2, Name: "far", Address: "127.0.0.1:0"}}},
+	}
+	server := grpc.NewServer(ServerOptions()...)
+	wire.RegisterPeerServer(server, NewService(f))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return f
+}
+
+func (f *far) connect(t *testing.T, options ...grpc.DialOption) *Transport {
+	near := New(Config{
+		Genesis: f.genesis, ID: 1, Addresses: map[string]string{"far": f.address}, DialOptions: options, Logger: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(near.Close)
+	return near
+}
+
+// await repeats a message, as the machines do, until it arrives.
+func (f *far) await(near *Transport, id uint64) {
+	for {
+		near.Forward(2, &wire.Forward{Ids: []uint64{id}})
+		select {
+		case got := <-f.ids:
+			if got == id {
+				return
+			}
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	f := startFar(t)
+	near := f.connect(t)
+	f.await(near, 0)
+	const count = 20_000
+	for id := range uint64(count) {
+		near.Forward(2, &wire.Forward{Ids: []uint64{id + 1}})
+	}
+	for want := uint64(1); want <= count; {
+		if got := <-f.ids; got == want {
+			want++
+		} else if got != 0 {
+			t.Fatalf("got message %d, want %d", got, want)
+		}
+	}
+}
+
+// lossyConn loses what it writes once its era has passed, with no error: a black hole.
+type lossyConn struct {
+	net.Conn
+	born int32
+	era  *atomic.Int32
+}
+
+func (c lossyConn) Write(p []byte) (int, error) {
+	if c.era.Load() != c.born {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestSilentConnectionsAreReplaced(t *testing.T) {
+	f := startFar(t)
+	var era atomic.Int32
+	near := f.connect(t, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return lossyConn{conn, era.Load(), &era}, err
+	}))
+	call := func() error {
+		_, err := wire.NewPeerClient(near.Conn(2)).Join(t.Context(), &wire.JoinRequest{Name: "near"})
+		return err
+	}
+	f.await(near, 1)
+	if err := call(); err != nil {
+		t.Fatal(err)
+	}
+	era.Add(1)
+	if err := call(); status.Code(err) != codes.Unavailable {
+		t.Errorf("a call into the black hole gave %v", err)
+	}
+	f.await(near, 2)
+	if err := call(); err != nil {
+		t.Errorf("a call after the redial gave %v", err)
+	}
+}
+
+func TestQueueIsBoundedAndCutIntoParcels(t *testing.T) {
+	l := newLink(nil, wire.Lane_LANE_DOOR, nil)
+	const size = maxParcelBytes/4 - messageOverheadBytes
+	for range 2 * maxQueuedBytes / size {
+		l.enqueue(size, func(p *wire.Parcel) { p.Forwards = append(p.Forwards, nil) })
+	}
+	if parcels := l.take(); len(parcels) != maxQueuedBytes/maxParcelBytes || len(parcels[0].Forwards) != 4 {
+		t.Errorf("queued %d parcels of %d messages", len(parcels), len(parcels[0].Forwards))
+	}
+}
+
+func (f *far) greet(t *testing.T, greeting *wire.Greeting) (wire.Peer_CarryClient, error) {
+	t.Helper()
+	conn, err := dial(f.address, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	stream, err := wire.NewPeerClient(conn).Carry(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = stream.Send(&wire.Parcel{Greeting: greeting}) // Recv has the cause.
+	_, err = stream.Recv()
+	return stream, err
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	f := startFar(t)
+	for _, greeting := range []*wire.Greeting{
+		nil,
+		{ClusterId: cluster + 1, From: 1, To: 2},
+		{ClusterId: cluster, From: 2, To: 1},
+		{ClusterId: cluster, From: 2, To: 2},
+		{ClusterId: cluster, From: 3, To: 2},
+	} {
+		if _, err := f.greet(t, greeting); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("greeting %v gave %v", greeting, err)
+		}
+	}
+	if _, err := Join(t.Context(), f.address, "stranger", nil); status.Code(err) != codes.NotFound {
+		t.Errorf("a stranger's join gave %v", err)
+	}
+}
+
+func TestNewStreamEndsTheMembersEarlierOne(t *testing.T) {
+	f := startFar(t)
+	greeting := &wire.Greeting{ClusterId: cluster, From: 1, To: 2}
+	earlier, earlierErr := f.greet(t, greeting)
+	later, laterErr := f.greet(t, greeting)
+	if err := errors.Join(earlierErr, laterErr); err != nil {
+		t.Fatal(err)
+	}
+	_ = earlier.Send(&wire.Parcel{Forwards: []*wire.Forward{{Ids: []uint64{1}}}})
+	if _, err := earlier.Recv(); status.Code(err) != codes.Aborted {
+		t.Errorf("the earlier stream got %v", err)
+	}
+	_ = later.Send(&wire.Parcel{Forwards: []*wire.Forward{{Ids: []uint64{2}}}})
+	if id := <-f.ids; id != 2 {
+		t.Errorf("message %d was delivered", id)
+	}
+}
+
+func TestSnapshotIsCopiedWholeOrFails(t *testing.T) {
+	f := startFar(t)
+	near := f.connect(t)
+	var copied []byte
+	consume := func(r io.Reader) (err error) {
+		copied, err = io.ReadAll(r)
+		return err
+	}
+	if err := near.CopySnapshot(t.Context(), 2, 0, 1, consume); err != nil || !bytes.Equal(copied, f.snapshot) {
+		t.Errorf("copied %d of %d bytes, error %v", len(copied), len(f.snapshot), err)
+	}
+	if err := near.CopySnapshot(t.Context(), 2, 0, 2, consume); err == nil {
+		t.Error("copied a missing file")
+	}
+}
