@@ -37,10 +37,12 @@ func writeSynced(fs vfs.FS, path string, fill func(io.Writer) error) error {
 type pacedWriter struct {
 	file     vfs.File
 	unsynced int
+	scratch  []byte // A vfs.File may change what it is given to write.
 }
 
 func (p *pacedWriter) Write(b []byte) (int, error) {
-	n, err := p.file.Write(b)
+	p.scratch = append(p.scratch[:0], b...)
+	n, err := p.file.Write(p.scratch)
 	if p.unsynced += n; err == nil && p.unsynced >= syncEveryBytes {
 		p.unsynced, err = 0, p.file.SyncData()
 	}

@@ -42,9 +42,6 @@ func (m *Markers) Marker(cluster, member uint64, shard uint32) *Marker {
 	return &Marker{path: filepath.Join(m.dir, name), binding: append([]byte(name), m.bootID...)}
 }
 
-// Path is where the marker is kept.
-func (m *Marker) Path() string { return m.path }
-
 func (m *Marker) encode(value *wire.SyncMarker) []byte {
 	b := append(make([]byte, 0, len(m.binding)+20), m.binding...)
 	b = binary.BigEndian.AppendUint64(b, value.Boot)

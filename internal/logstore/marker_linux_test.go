@@ -37,8 +37,8 @@ func TestMarkerCountsOnlyForItsOwnReplicaAndKernelBoot(t *testing.T) {
 	expect("after a restart", markers.Marker(7, 1, 0), 2)
 	expect("after a reboot", (&Markers{dir: markers.dir, bootID: []byte("another")}).Marker(7, 1, 0), 0)
 	for _, other := range []*Marker{markers.Marker(8, 1, 0), markers.Marker(7, 2, 0), markers.Marker(7, 1, 1)} {
-		must(t, os.Link(marker.Path(), other.Path()))
-		expect("copied to "+other.Path(), other, 0)
+		must(t, os.Link(marker.path, other.path))
+		expect("copied to "+other.path, other, 0)
 	}
 	must(t, marker.Set(nil))
 	expect("after removal", marker, 0)
@@ -69,7 +69,7 @@ func FuzzMarker(f *testing.F) {
 	f.Add(whole[:len(whole)-1])
 	f.Add(marker.binding)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		must(t, os.WriteFile(marker.Path(), data, 0o600))
+		must(t, os.WriteFile(marker.path, data, 0o600))
 		if got, err := marker.Read(); err != nil || got != nil && string(marker.encode(got)) != string(data) {
 			t.Errorf("read %v, %v", got, err)
 		}
