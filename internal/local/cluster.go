@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -39,7 +40,7 @@ type Config struct {
 	Dir string
 	// Nodes is the number of coordinators. Zero means 3.
 	Nodes int
-	// Shards and Replicas are as in admin.Plan.
+	// Shards and Replicas are as in client.InitOptions.
 	Shards, Replicas uint32
 	// Settings may be nil. Its store is filled in.
 	Settings *tampv1.Settings
@@ -76,7 +77,7 @@ func (c Credentials) Env() []string {
 	return []string{"AWS_ACCESS_KEY_ID=" + c.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.SecretKey}
 }
 
-// Cluster is a running local cluster. Its fields do not change after Start.
+// Cluster is a running local cluster. Only AddWorkers changes its fields.
 type Cluster struct {
 	Dir string
 	// Store is nil if the cluster is metadata only.
@@ -87,6 +88,8 @@ type Cluster struct {
 	Credentials Credentials
 	// Settings are those given to init, with the store's endpoint and bucket.
 	Settings *tampv1.Settings
+	// Client reaches all the nodes. Close closes it.
+	Client *client.Client
 
 	config     Config
 	executable string
@@ -198,15 +201,23 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	plan := admin.Plan{Addresses: c.Addresses(), Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}
-	if _, _, err := admin.Init(ctx, plan); err != nil {
+	var err error
+	if c.Client, err = client.New(client.Config{Addresses: c.Addresses()}); err != nil {
+		return err
+	}
+	if _, err := c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
-	for i := range c.config.Workers {
-		name := "w" + strconv.Itoa(i+1)
+	return c.AddWorkers(c.config.Workers)
+}
+
+// AddWorkers launches more "tamp worker" processes, and appends them to Workers.
+func (c *Cluster) AddWorkers(n int) error {
+	for range n {
+		name := "w" + strconv.Itoa(len(c.Workers)+1)
 		args := []string{"worker", "--name", name, "--cluster", strings.Join(c.Addresses(), ",")}
 		worker, err := c.Spawn(name, append(args, c.config.WorkerArgs...)...)
 		if err != nil {
@@ -263,7 +274,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		if !node.Running() {
 			continue
 		}
-		if err := admin.WaitReady(ctx, []string{node.Address}); err != nil {
+		if err := admin.WaitReady(ctx, c.Client, node.Address); err != nil {
 			return fmt.Errorf("%w; the log of %s ends:\n%s", err, node.Name, node.LogTail())
 		}
 	}
@@ -273,10 +284,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 // Leader waits until a node says that it leads the shard, and returns the one with the highest term.
 func (c *Cluster) Leader(ctx context.Context, shard uint32) (*Process, error) {
 	for {
-		// A paused node must not hold up the answer for long.
-		askCtx, cancel := context.WithTimeout(ctx, time.Second)
-		statuses, _ := admin.StatusOfEach(askCtx, c.Addresses())
-		cancel()
+		statuses, _ := admin.StatusOfEach(ctx, c.Client, c.Addresses())
 		var leader *Process
 		var term uint64
 		for i, status := range statuses {
@@ -325,6 +333,9 @@ func (c *Cluster) Close() error {
 		p.Kill()
 	}
 	var errs []error
+	if c.Client != nil {
+		errs = append(errs, c.Client.Close())
+	}
 	for _, socket := range c.ports {
 		errs = append(errs, socket.Close())
 	}
