@@ -1,35 +1,124 @@
 // Package cli holds the commands of tamp, one file for each group.
+//
+// A command is a struct of flags, listed in commands, with a method Run(context.Context, *console) error.
 package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"strings"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/quarrystone/tamp/internal/local"
 )
 
-// Main runs the command in os.Args, and exits.
+type commands struct {
+	FlagsFile string `placeholder:"FILE" help:"Read flags from lines of NAME=VALUE. The command line wins, then TAMP_* variables, then this file."`
+
+	Demo demoCmd `cmd:"" group:"Try it" help:"Drain a backfill on a throwaway cluster, kill its leader, and check every row."`
+	Up   upCmd   `cmd:"" group:"Try it" help:"Run a store, three coordinators and workers on this machine, until Ctrl-C."`
+
+	Table tableCmd `cmd:"" group:"Data" help:"Create, list, show, alter and drop tables."`
+	Put   putCmd   `cmd:"" group:"Data" help:"Add rows from JSON Lines or CSV to a table, in one transaction."`
+	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
+	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
+
+	Status statusCmd `cmd:"" group:"Operate" help:"Show the members and the backlog."`
+	Jobs   jobsCmd   `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
+	Config configCmd `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
+	Node   nodeCmd   `cmd:"" group:"Operate" help:"Act on one coordinator."`
+
+	Server  serverCmd  `cmd:"" group:"Deploy" help:"Run a coordinator."`
+	Init    initCmd    `cmd:"" group:"Deploy" help:"Make a cluster of empty coordinators."`
+	Worker  workerCmd  `cmd:"" group:"Deploy" help:"Run a worker, which merges files."`
+	Store   storeCmd   `cmd:"" group:"Deploy" help:"Serve a local folder as an S3 object store."`
+	Version versionCmd `cmd:"" group:"Deploy" help:"Print the version."`
+}
+
+// console is where a command reads and writes.
+type console struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+}
+
+// usageError is a mistake in the command line, as against a failure of the command.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// Main runs the command in os.Args, and exits: with 1 if it failed, 2 if it was mistyped and 130 if it was interrupted.
 func Main() {
 	if local.IsChild() {
 		local.ExitWithParent()
 	}
-	if err := Run(context.Background(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr); err != nil {
-		fmt.Fprintln(os.Stderr, "tamp:", err)
-		os.Exit(1)
+	// Signals stay caught to the end, since "go run" and impatient people send more than one.
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	err := Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	switch {
+	case err == nil:
+		os.Exit(0)
+	case ctx.Err() != nil:
+		fmt.Fprintln(os.Stderr, "tamp: interrupted:", printableLines(err.Error()))
+		os.Exit(130)
 	}
-	os.Exit(0)
+	fmt.Fprintln(os.Stderr, "tamp:", printableLines(err.Error()))
+	if errors.As(err, &usageError{}) {
+		os.Exit(2)
+	}
+	os.Exit(1)
 }
 
 // Run runs one command. The arguments leave out the program's name.
-func Run(_ context.Context, args []string, _ io.Reader, stdout, stderr io.Writer) error {
-	parser, err := kong.New(&struct{}{}, kong.Name("tamp"), kong.Writers(stdout, stderr))
+func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) error {
+	helped := false
+	parser, err := kong.New(&commands{},
+		kong.Name("tamp"),
+		kong.Description("Tamp hands merge jobs to compaction workers and commits their results. Start with \"tamp demo\"."),
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
+		kong.Exit(func(int) { helped = true }),
+		kong.Vars{"cluster": defaultCluster, "listen": defaultListen, "firstPort": fmt.Sprint(firstPort)},
+		kong.WithBeforeResolve(func(parsed *kong.Context, path *kong.Path) error {
+			if path.App == nil { // The hook runs for every word of the command line.
+				return nil
+			}
+			return addFlagSources(parsed, stderr)
+		}),
+		kong.BindFor(ctx),
+		kong.Bind(&console{stdin: stdin, stdout: stdout, stderr: stderr}),
+	)
 	if err != nil {
 		return err
 	}
-	_, err = parser.Parse(args)
-	return err
+	if len(args) == 0 || args[0] == "help" {
+		args = append(args[min(1, len(args)):len(args):len(args)], "--help")
+	}
+	parsed, err := parser.Parse(args)
+	if helped {
+		return nil
+	}
+	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
+		command := "tamp"
+		if node := parseErr.Context.Selected(); node != nil {
+			command = strings.TrimSpace("tamp " + commandName(node))
+		}
+		return usagef("%w\nSee \"%s --help\".", err, command)
+	}
+	if err != nil {
+		return err
+	}
+	return parsed.Run()
+}
+
+func commandName(node *kong.Node) string {
+	if node.Parent == nil {
+		return ""
+	}
+	return strings.TrimSpace(commandName(node.Parent) + " " + node.Name)
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+type configCmd struct {
+	Show configShowCmd `cmd:"" default:"withargs" help:"Show the settings. This is the default."`
+	Set  configSetCmd  `cmd:"" help:"Change settings, on every node."`
+}
+
+type settingFlags struct {
+	Lease         milliseconds `placeholder:"TIME" help:"How long a silent worker keeps its job. At first 10s."`
+	DeleteDelay   milliseconds `placeholder:"TIME" help:"How long replaced files stay, for readers that hold no pin. At first 10m."`
+	VerdictMemory milliseconds `placeholder:"TIME" help:"How long a retry can learn what became of a closed lease. At first 10m."`
+	NoProgress    milliseconds `placeholder:"TIME" help:"End an attempt or an ingest that makes no progress for this long. At first 10m."`
+	MaxPin        milliseconds `placeholder:"TIME" help:"The longest that a reader may pin a table. At first 1h."`
+}
+
+func (f settingFlags) settings() *tampv1.Settings {
+	return &tampv1.Settings{
+		LeaseMs:         uint64(f.Lease),
+		DeleteDelayMs:   uint64(f.DeleteDelay),
+		VerdictMemoryMs: uint64(f.VerdictMemory),
+		NoProgressMs:    uint64(f.NoProgress),
+		MaxPinMs:        uint64(f.MaxPin),
+	}
+}
+
+type configShowCmd struct {
+	connectFlags
+	jsonFlag
+}
+
+func (c *configShowCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(_ context.Context, conn *connection) error {
+		return printSettings(out, conn.node.Settings, c.JSON)
+	})
+}
+
+type configSetCmd struct {
+	settingFlags
+	StoreEndpoint string `placeholder:"URL" help:"The S3 server's new address. No file is moved. Restart the workers afterwards."`
+	StoreRegion   string `placeholder:"NAME" help:"The bucket's region."`
+	Bucket        string `placeholder:"NAME" commandLineOnly:"" help:"The bucket that the files are now in."`
+	connectFlags
+	jsonFlag
+}
+
+func (c *configSetCmd) Run(ctx context.Context, out *console) error {
+	change := c.settings()
+	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion, c.Bucket) != ""
+	if proto.Size(change) == 0 && !changesStore {
+		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
+	}
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		if old := conn.node.Settings.GetStore(); changesStore {
+			change.Store = &tampv1.Store{
+				Endpoint: cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
+				Region:   cmp.Or(c.StoreRegion, old.GetRegion()),
+				Bucket:   cmp.Or(c.Bucket, old.GetBucket()),
+			}
+			if _, err := s3store.Open(change.Store); err != nil {
+				return usageError{err}
+			}
+		}
+		settings, err := conn.Configure(ctx, change)
+		if err != nil {
+			return err
+		}
+		return printSettings(out, settings, c.JSON)
+	})
+}
+
+func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
+	if asJSON {
+		return printJSON(out.stdout, s)
+	}
+	g := newGrid(out.stdout)
+	g.row("lease", milliseconds(s.GetLeaseMs()))
+	g.row("delete-delay", milliseconds(s.GetDeleteDelayMs()))
+	g.row("verdict-memory", milliseconds(s.GetVerdictMemoryMs()))
+	g.row("no-progress", milliseconds(s.GetNoProgressMs()))
+	g.row("max-pin", milliseconds(s.GetMaxPinMs()))
+	g.row("store-endpoint", cmp.Or(s.GetStore().GetEndpoint(), "none (metadata only)"))
+	g.row("store-region", cmp.Or(s.GetStore().GetRegion(), "-"))
+	g.row("bucket", cmp.Or(s.GetStore().GetBucket(), "-"))
+	g.row("root", s.GetRoot())
+	return g.flush()
+}

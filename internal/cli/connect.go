@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/admin"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The defaults of every command agree with those of "tamp up".
+const (
+	firstPort      = 7400
+	defaultListen  = "127.0.0.1:7400"
+	defaultCluster = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+)
+
+type addresses []string
+
+// clean takes addresses that are separated by commas, spaces or both.
+func (a addresses) clean() (addresses, error) {
+	list := strings.Fields(strings.ReplaceAll(strings.Join(a, " "), ",", " "))
+	for _, address := range list {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
+			return nil, usagef("%q is not a node's address; give HOST:PORT, such as %s", address, defaultListen)
+		}
+	}
+	return list, nil
+}
+
+// dial is the one place where a command makes a client. The logger may be nil.
+func (a addresses) dial(logger *slog.Logger) (*client.Client, error) {
+	return client.New(client.Config{Addresses: a, Logger: logger})
+}
+
+type clusterFlag struct {
+	Cluster addresses `short:"c" default:"${cluster}" placeholder:"ADDR" help:"The coordinators. The default is those of \"tamp up\"."`
+}
+
+func (f clusterFlag) dial(logger *slog.Logger) (*client.Client, addresses, error) {
+	nodes, err := f.Cluster.clean()
+	if err != nil {
+		return nil, nil, err
+	}
+	cl, err := nodes.dial(logger)
+	return cl, nodes, err
+}
+
+func isMember(status *tampv1.NodeStatus) bool { return status.GetGenesis() != nil }
+
+// findNode asks all the nodes at once and returns the first whose view will do, so that a silent one costs no wait.
+func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo func(*tampv1.NodeStatus) bool) (string, *tampv1.NodeStatus, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		address string
+		status  *tampv1.NodeStatus
+		err     error
+	}
+	replies := make(chan reply, len(nodes))
+	for _, address := range nodes {
+		go func() {
+			status, err := admin.Status(ctx, cl, address)
+			replies <- reply{address, status, err}
+		}()
+	}
+	var states []string
+	next := `Start a local cluster with "tamp up", or name yours with --cluster or TAMP_CLUSTER`
+	for range nodes {
+		switch r := <-replies; {
+		case r.err != nil:
+			states = append(states, trouble(r.err))
+		case willDo(r.status):
+			return r.address, r.status, nil
+		case isMember(r.status):
+			states = append(states, r.address+" is starting or recovering")
+			next = `See "tamp status"`
+		default:
+			states = append(states, r.address+" is up, but in no cluster")
+			next = `Make a cluster with "tamp init"`
+		}
+	}
+	slices.Sort(states)
+	return "", nil, fmt.Errorf("found no cluster:\n  %s\n%s", strings.Join(states, "\n  "), next)
+}
+
+// trouble words a failed question, which has no outcome to be unsure of.
+func trouble(err error) string {
+	text := strings.Trim(strings.TrimPrefix(err.Error(), client.ErrUnknown.Error()), ":; ()")
+	// gRPC gives the cause only as text, wrapped three deep.
+	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, syscall.ECONNREFUSED.Error()) {
+		return "nothing is listening at " + address
+	}
+	return text
+}
+
+// connectFlags are for a command that needs a serving cluster.
+type connectFlags struct {
+	clusterFlag
+	Timeout time.Duration `default:"15s" help:"How long to wait for each answer from the cluster."`
+}
+
+// connection is a client, and the view of the node that answered first.
+type connection struct {
+	*client.Client
+	node    *tampv1.NodeStatus
+	timeout time.Duration
+}
+
+// bound limits one call. The client would otherwise keep trying for ever.
+func (c *connection) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+// stream connects for a command that may run long, and so bounds its own calls.
+// It fails at once if no node is there, and adds the next step to the commonest errors.
+func (f connectFlags) stream(ctx context.Context, do func(*connection) error) error {
+	cl, nodes, err := f.dial(nil)
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	_, node, err := findNode(ctx, cl, nodes, isMember)
+	if err != nil {
+		return err
+	}
+	err = do(&connection{Client: cl, node: node, timeout: f.Timeout})
+	switch {
+	case ctx.Err() == nil && errors.Is(err, client.ErrUnknown):
+		return fmt.Errorf("%w\nSee \"tamp status\", or wait longer with --timeout", err)
+	case client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND):
+		return fmt.Errorf("%w\nSee \"tamp table list\" and \"tamp jobs\" for what there is", err)
+	}
+	return err
+}
+
+// call connects for a command whose calls all fit in one timeout.
+func (f connectFlags) call(ctx context.Context, do func(context.Context, *connection) error) error {
+	return f.stream(ctx, func(c *connection) error {
+		ctx, cancel := c.bound(ctx)
+		defer cancel()
+		return do(ctx, c)
+	})
+}

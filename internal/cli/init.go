@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/admin"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+type initCmd struct {
+	Nodes addresses `arg:"" name:"addr" help:"The address of each \"tamp server\", as the others and the clients reach it. They are named n1, n2 and so on."`
+
+	StoreEndpoint string `placeholder:"URL" help:"The S3 server, such as http://127.0.0.1:7403 or https://s3.eu-west-1.amazonaws.com."`
+	Bucket        string `default:"tamp" help:"The bucket, which must exist."`
+	StoreRegion   string `placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
+	Root          string `default:"tamp" help:"The folder in the bucket under which Tamp names objects. It cannot be changed."`
+	MetadataOnly  bool   `commandLineOnly:"" help:"Have no store. Tamp then deletes no object."`
+	Shards        uint32 `default:"1" help:"Raft groups to spread the tables over. It cannot be changed."`
+	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
+	settingFlags
+	Timeout time.Duration `default:"30s" help:"How long to wait for the first leaders."`
+}
+
+func (*initCmd) Help() string {
+	return "Start every node first. Repeating an init is safe, and finishes one that was interrupted."
+}
+
+func (c *initCmd) Run(ctx context.Context, out *console) error {
+	nodes, err := c.Nodes.clean()
+	if err != nil {
+		return err
+	}
+	settings := c.settings()
+	settings.Root = c.Root
+	switch {
+	case c.MetadataOnly == (c.StoreEndpoint != ""):
+		return usagef("say where the files are: give either --store-endpoint URL or --metadata-only")
+	case !c.MetadataOnly:
+		settings.Store = &tampv1.Store{Endpoint: c.StoreEndpoint, Region: c.StoreRegion, Bucket: c.Bucket}
+		if _, err := s3store.Open(settings.Store); err != nil {
+			return usageError{err}
+		}
+	}
+	cl, err := nodes.dial(nil)
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	genesis, err := cl.Init(ctx, client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings})
+	if err != nil {
+		return err
+	}
+	cluster := strings.Join(nodes, ",")
+	if err := admin.WaitReady(ctx, cl, nodes...); err != nil {
+		return fmt.Errorf("the cluster is made, but not ready: %w\nCheck that the nodes reach each other at these addresses, then see \"tamp status --cluster %s\"", err, cluster)
+	}
+	fmt.Fprintf(out.stdout, "Cluster %016x is ready: %s, %s.\nTo use it: export TAMP_CLUSTER=%s\n",
+		genesis.ClusterId, plural(len(nodes), "node"), plural(int(genesis.Shards), "shard"), printable(cluster))
+	return nil
+}

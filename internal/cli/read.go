@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type filterFlags struct {
+	Partition *string `placeholder:"LABEL" commandLineOnly:"" help:"Only this partition."`
+	Window    *int64  `placeholder:"N" xor:"min-window,max-window" commandLineOnly:"" help:"Only this window."`
+	MinWindow *int64  `placeholder:"N" xor:"min-window" commandLineOnly:"" help:"Only this window and later ones."`
+	MaxWindow *int64  `placeholder:"N" xor:"max-window" commandLineOnly:"" help:"Only this window and earlier ones."`
+	Key       string  `placeholder:"KEY" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
+	MinKey    string  `placeholder:"KEY" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
+	MaxKey    string  `placeholder:"KEY" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
+}
+
+func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
+	bound := func(key string) []byte {
+		if key = cmp.Or(f.Key, key); key == "" {
+			return nil
+		}
+		return []byte(key)
+	}
+	return &tampv1.ListFilesRequest{
+		Table:     table,
+		Partition: f.Partition,
+		MinWindow: cmp.Or(f.Window, f.MinWindow),
+		MaxWindow: cmp.Or(f.Window, f.MaxWindow),
+		MinKey:    bound(f.MinKey),
+		MaxKey:    bound(f.MaxKey),
+	}
+}
+
+type filesCmd struct {
+	tableArg
+	filterFlags
+	connectFlags
+	jsonFlag
+}
+
+func (*filesCmd) Help() string {
+	return "The listing is one version of the table: by partition, then window, then oldest run first. With --json, each line is a run."
+}
+
+func (c *filesCmd) Run(ctx context.Context, out *console) error {
+	return c.stream(ctx, func(conn *connection) error {
+		// The timeout covers each wait for the cluster, and not the time that a pager takes.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		silence := time.AfterFunc(c.Timeout, cancel)
+		defer silence.Stop()
+		var g *grid
+		err := conn.ListParts(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
+			silence.Stop()
+			defer silence.Reset(c.Timeout)
+			if c.JSON {
+				return printJSONLines(out.stdout, part.Runs)
+			}
+			for _, run := range part.Runs {
+				if g == nil {
+					g = newGrid(out.stdout, "PARTITION", "WINDOW", "RUN", "ROWS", "SIZE", "MIN KEY", "MAX KEY", "PATH")
+				}
+				for _, f := range run.Files {
+					g.row(cmp.Or(run.Partition, "-"), run.Window, run.Position, count(f.Rows), byteSize(f.Bytes), string(f.MinKey), string(f.MaxKey), f.Path)
+				}
+			}
+			return nil
+		})
+		if g != nil {
+			return errors.Join(err, g.flush())
+		}
+		if err == nil && !c.JSON {
+			fmt.Fprintln(out.stderr, "No files found.")
+		}
+		return err
+	})
+}
+
+type scanCmd struct {
+	tableArg
+	filterFlags
+	Limit uint64 `placeholder:"N" commandLineOnly:"" help:"Stop after this many rows."`
+	connectFlags
+	jsonFlag
+}
+
+func (*scanCmd) Help() string {
+	return "Rows are of one version of the table: by partition, then window, then key. \"tamp put\" reads what --json prints."
+}
+
+// scannedRow has the fields that put reads. Bytes that are not UTF-8 go in base64.
+type scannedRow struct {
+	Partition   string  `json:"partition,omitempty"`
+	Window      int64   `json:"window,omitempty"`
+	Key         *string `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+}
+
+func textOrBytes(b []byte) (*string, []byte) {
+	if utf8.Valid(b) {
+		return new(string(b)), nil
+	}
+	return nil, b
+}
+
+var errEnoughRows = errors.New("enough rows")
+
+func (c *scanCmd) Run(ctx context.Context, out *console) error {
+	return c.stream(ctx, func(conn *connection) error {
+		store, err := openStore(conn.node)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		request := c.request(c.Table)
+		askCtx, cancel := conn.bound(ctx)
+		defer cancel()
+		snapshot, err := conn.Snapshot(askCtx, request)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		f, err := formatOf(snapshot.Table.Spec)
+		if err != nil {
+			return err
+		}
+		printRow, flush := c.printer(out, snapshot)
+		var rows uint64
+		err = format.Scan(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, func(cell *tampv1.Run, row *format.Row) error {
+			// The listing has whole files, which reach beyond the keys that were asked for.
+			if bytes.Compare(row.Key, request.MinKey) < 0 || request.MaxKey != nil && bytes.Compare(row.Key, request.MaxKey) > 0 {
+				return nil
+			}
+			err := printRow(cell, row)
+			if rows++; err == nil && rows == c.Limit {
+				return errEnoughRows
+			}
+			return err
+		})
+		switch {
+		case errors.Is(err, errEnoughRows):
+			err = nil
+		case err != nil:
+			err = fmt.Errorf("the scan failed after %s: %w", plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
+		case rows == 0 && !c.JSON:
+			fmt.Fprintln(out.stderr, "No rows found.")
+			return nil
+		}
+		return errors.Join(err, flush())
+	})
+}
+
+func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow func(*tampv1.Run, *format.Row) error, flush func() error) {
+	w := bufio.NewWriter(out.stdout)
+	if c.JSON {
+		return func(cell *tampv1.Run, row *format.Row) error {
+			line := scannedRow{Partition: cell.Partition, Window: cell.Window}
+			line.Key, line.KeyBase64 = textOrBytes(row.Key)
+			line.Value, line.ValueBase64 = textOrBytes(row.Value)
+			return printJSON(w, line)
+		}, w.Flush
+	}
+	// A table that uses no cells is shown without their two columns.
+	skip := 2
+	if slices.ContainsFunc(snapshot.Runs, func(run *tampv1.Run) bool { return run.Partition != "" || run.Window != 0 }) {
+		skip = 0
+	}
+	g := newGrid(w, []any{"PARTITION", "WINDOW", "KEY", "VALUE"}[skip:]...)
+	return func(cell *tampv1.Run, row *format.Row) error {
+		g.row([]any{cmp.Or(cell.Partition, "-"), cell.Window, string(row.Key), string(row.Value)}[skip:]...)
+		return g.err
+	}, func() error { return errors.Join(g.flush(), w.Flush()) }
+}

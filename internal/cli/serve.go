@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/store"
+)
+
+type logFlags struct {
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
+}
+
+func (f logFlags) logger(out *console) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(out.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(out.stderr, options))
+}
+
+type serverCmd struct {
+	Data        string            `required:"" placeholder:"DIR" help:"The folder for the log and snapshots. It is made if it is missing."`
+	Listen      string            `default:"${listen}" help:"The address for clients, peers and HTTP."`
+	Insecure    bool              `help:"Allow an address other than loopback, where anyone who can connect is an admin."`
+	Name        string            `help:"This member's name, such as n2. Needed with --join."`
+	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
+	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, in place of the one given at init."`
+	MarkerDir   string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
+	logFlags
+
+	TestSyncDelayFile string `hidden:"" commandLineOnly:"" help:"A file that holds a duration to add to every sync."`
+}
+
+func (c *serverCmd) Run(ctx context.Context, out *console) error {
+	defer node.TuneGC()()
+	return server.Run(ctx, server.Config{
+		Listen:   c.Listen,
+		Insecure: c.Insecure,
+		Dir:      c.Data,
+		Logger:   c.logger(out),
+		Build:    version(),
+	})
+}
+
+type storeCmd struct {
+	Data     string `required:"" placeholder:"DIR" help:"The folder for the objects. Its file system must have extended attributes."`
+	Listen   string `default:"127.0.0.1:7403" help:"The address to serve on."`
+	Bucket   string `default:"tamp" help:"A bucket to make if it is missing."`
+	NoSync   bool   `help:"Acknowledge writes before they are on disk. A power cut can then lose committed files."`
+	Insecure bool   `help:"Allow an address other than loopback. Requests are signed, but not encrypted."`
+	logFlags
+}
+
+func (*storeCmd) Help() string {
+	return "It accepts the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+}
+
+func (c *storeCmd) Run(ctx context.Context, out *console) error {
+	return store.Run(ctx, store.Config{
+		Dir:       c.Data,
+		Listen:    c.Listen,
+		Bucket:    c.Bucket,
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"),
+		SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+		NoSync:    c.NoSync,
+		Insecure:  c.Insecure,
+		Ready: func(address string) {
+			c.logger(out).Info("serving", "endpoint", "http://"+address, "bucket", c.Bucket, "sync", !c.NoSync)
+		},
+	})
+}

@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type tableCmd struct {
+	Create tableCreateCmd `cmd:"" help:"Make a table. Repeating this with the same flags is safe."`
+	List   tableListCmd   `cmd:"" aliases:"ls" help:"List tables."`
+	Show   tableShowCmd   `cmd:"" help:"Show a table's totals and policy."`
+	Alter  tableAlterCmd  `cmd:"" help:"Change a table's policy, or pause its merging or deleting."`
+	Drop   tableDropCmd   `cmd:"" help:"Drop a table. Its files are deleted after the delete delay."`
+}
+
+type tableArg struct {
+	Table string `arg:"" help:"The table's name."`
+}
+
+type policyFlags struct {
+	FanIn          uint32       `placeholder:"N" help:"Runs in a job. At first 10."`
+	FullRunSize    byteSize     `placeholder:"SIZE" help:"Leave a run of this size alone. At first 1GiB."`
+	TargetFileSize byteSize     `placeholder:"SIZE" help:"Start a new output file at this size. At first 128MiB."`
+	QuietAfter     milliseconds `placeholder:"TIME" help:"Merge fewer or dissimilar runs once they have rested this long. At first 10m."`
+	MaxBacklog     uint64       `placeholder:"RUNS" help:"Make writers wait while the backlog is above this. At first 250000."`
+}
+
+func (f policyFlags) policy() *tampv1.Policy {
+	return &tampv1.Policy{
+		FanIn:           f.FanIn,
+		FullRunBytes:    uint64(f.FullRunSize),
+		TargetFileBytes: uint64(f.TargetFileSize),
+		QuietMs:         uint64(f.QuietAfter),
+		MaxBacklogRuns:  f.MaxBacklog,
+	}
+}
+
+type tableCreateCmd struct {
+	tableArg
+	Format        string `default:"sstable" help:"The files' format. Only workers that declare it get the table's jobs."`
+	FormatOptions string `placeholder:"TEXT" help:"Passed to the format's writer and merger."`
+	AppendOnly    bool   `help:"Keep every row. By default a key's newest row hides the others."`
+	policyFlags
+	connectFlags
+	jsonFlag
+}
+
+func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
+	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy()}
+	if c.AppendOnly {
+		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	}
+	f, notBuiltIn := formatOf(spec)
+	if notBuiltIn == nil {
+		if _, err := f.Codec(spec); err != nil {
+			return usageError{err}
+		}
+	}
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, err := conn.CreateTable(ctx, spec)
+		if err != nil {
+			return err
+		}
+		if notBuiltIn != nil {
+			fmt.Fprintf(out.stderr, "tamp: note: %s\n", printable(notBuiltIn.Error()))
+		}
+		if c.JSON {
+			return printJSON(out.stdout, table)
+		}
+		fmt.Fprintf(out.stdout, "Table %s is ready.\n", printable(c.Table))
+		return nil
+	})
+}
+
+type tableListCmd struct {
+	Prefix string `arg:"" optional:"" help:"Only names that start with this."`
+	connectFlags
+	jsonFlag
+}
+
+func (c *tableListCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		tables, err := conn.ListTables(ctx, c.Prefix)
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			return printJSONLines(out.stdout, tables)
+		case len(tables) == 0:
+			fmt.Fprintln(out.stderr, `No tables found. Make one with "tamp table create NAME".`)
+			return nil
+		}
+		g := newGrid(out.stdout, "TABLE", "FORMAT", "RULE", "FILES", "SIZE", "BACKLOG", "JOBS")
+		for _, t := range tables {
+			g.row(t.Spec.Name, t.Spec.Format, mergeRule(t), count(t.Files), byteSize(t.Bytes), count(t.BacklogRuns), count(t.Jobs))
+		}
+		return g.flush()
+	})
+}
+
+func mergeRule(t *tampv1.Table) string { return enumWord(t.Spec.MergeRule, "MERGE_RULE_") }
+
+type tableShowCmd struct {
+	tableArg
+	Producer string `placeholder:"NAME" help:"Also show the last sequence that this producer committed."`
+	connectFlags
+	jsonFlag
+}
+
+func (c *tableShowCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, err := conn.GetTable(ctx, c.Table)
+		if err != nil {
+			return err
+		}
+		if c.Producer == "" {
+			return printTable(out, table, c.JSON)
+		}
+		sequence, err := conn.Sequence(ctx, c.Table, c.Producer)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return printJSON(out.stdout, &tampv1.GetTableResponse{Table: table, Sequence: sequence})
+		}
+		return printTable(out, table, false, "sequence", sequence)
+	})
+}
+
+func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) error {
+	if asJSON {
+		return printJSON(out.stdout, t)
+	}
+	switchWord := map[bool]string{false: "on", true: "paused"}
+	policy := t.Spec.GetPolicy()
+	g := newGrid(out.stdout)
+	g.row("table", fmt.Sprintf("%s (id %d, version %d)", t.Spec.Name, t.Id, t.Version))
+	g.row("format", t.Spec.Format)
+	if t.Spec.FormatOptions != "" {
+		g.row("format-options", t.Spec.FormatOptions)
+	}
+	g.row("rule", mergeRule(t))
+	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
+	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
+	g.row("garbage", fmt.Sprintf("%s, %s held", plural(t.GarbageFiles, "file"), count(t.HeldFiles)))
+	g.row("merging", switchWord[t.MergingPaused])
+	g.row("deleting", switchWord[t.DeletingPaused])
+	g.row("fan-in", policy.GetFanIn())
+	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))
+	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
+	g.row("quiet-after", milliseconds(policy.GetQuietMs()))
+	g.row("max-backlog", policy.GetMaxBacklogRuns())
+	if len(lastRow) > 0 {
+		g.row(lastRow...)
+	}
+	return g.flush()
+}
+
+type tableAlterCmd struct {
+	tableArg
+	policyFlags
+	Merging  *string `enum:"on,paused" placeholder:"on|paused" commandLineOnly:"" help:"Pause or resume the granting of the table's jobs."`
+	Deleting *string `enum:"on,paused" placeholder:"on|paused" commandLineOnly:"" help:"Pause or resume the deleting of its replaced files."`
+	connectFlags
+	jsonFlag
+}
+
+func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
+	paused := func(word *string) *bool {
+		if word == nil {
+			return nil
+		}
+		return new(*word == "paused")
+	}
+	request := &tampv1.AlterTableRequest{Table: c.Table, Policy: c.policy(), MergingPaused: paused(c.Merging), DeletingPaused: paused(c.Deleting)}
+	if proto.Size(request.Policy) == 0 && c.Merging == nil && c.Deleting == nil {
+		return usagef(`nothing to change; give a flag, such as --fan-in 4 or --merging paused. See "tamp table alter --help".`)
+	}
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, err := conn.AlterTable(ctx, request)
+		if err != nil {
+			return err
+		}
+		return printTable(out, table, c.JSON)
+	})
+}
+
+type tableDropCmd struct {
+	tableArg
+	Yes bool `short:"y" commandLineOnly:"" help:"Drop it even if it has files."`
+	connectFlags
+}
+
+func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, err := conn.GetTable(ctx, c.Table)
+		if err != nil {
+			return err
+		}
+		if table.Files > 0 && !c.Yes {
+			return fmt.Errorf("nothing was changed: table %q has %s in %s, and a drop cannot be undone. To drop it, add --yes",
+				c.Table, plural(table.Rows, "row"), plural(table.Files, "file"))
+		}
+		if err := conn.DropTable(ctx, c.Table, table.Id); err != nil {
+			return err
+		}
+		fmt.Fprintf(out.stdout, "Table %s is dropped.\n", printable(c.Table))
+		return nil
+	})
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/exec"
+	"github.com/quarrystone/tamp/format/sstable"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// formats are those that this binary can write, scan and merge.
+var formats = []format.Format{sstable.Format}
+
+func formatOf(table *tampv1.TableSpec) (format.Format, error) {
+	var names []string
+	for _, f := range formats {
+		if f.Name() == table.Format {
+			return f, nil
+		}
+		names = append(names, f.Name())
+	}
+	return nil, fmt.Errorf("the format of table %q is %q, and only %q are built in, so it needs your own writers, readers and workers", table.Name, table.Format, names)
+}
+
+type workerCmd struct {
+	clusterFlag
+	Slots       uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
+	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
+	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
+	Exec        []string      `sep:"none" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument."`
+	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
+	logFlags
+}
+
+func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
+	if len(c.Exec) > 0 {
+		if c.Format == "" {
+			return nil, errors.New("--exec needs --format, to say which tables the program merges")
+		}
+		merger, err := exec.New(c.Exec, c.ExecTimeout)
+		return map[string]worker.Merger{c.Format: merger}, err
+	}
+	mergers := map[string]worker.Merger{}
+	for _, f := range formats {
+		if c.Format == "" || c.Format == f.Name() {
+			mergers[f.Name()] = format.Merger(f)
+		}
+	}
+	if len(mergers) == 0 {
+		return nil, fmt.Errorf("the format %q is not built in; name a program that merges it with --exec", c.Format)
+	}
+	return mergers, nil
+}
+
+func (*workerCmd) Help() string {
+	return "It learns the store's address from the cluster, and takes its keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials. SIGTERM hands its jobs back."
+}
+
+func (c *workerCmd) Run(ctx context.Context, out *console) error {
+	mergers, err := c.mergers()
+	if err != nil {
+		return usageError{err}
+	}
+	logger := c.logger(out)
+	cl, nodes, err := c.dial(logger)
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	// A worker may well start before its cluster. A ready node has the current settings.
+	var node *tampv1.NodeStatus
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
+		if _, node, err = findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady); err == nil {
+			break
+		}
+		logger.Warn("waiting for the cluster", "cause", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
+		}
+	}
+	store, err := openStore(node)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", version())
+	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: int(c.Slots), Name: c.Name, Build: version(), Logger: logger})
+}
