@@ -1,0 +1,71 @@
+package tamp
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	fencedCode = regexp.MustCompile("(?ms)^ *```.*?^ *```")
+	inlineCode = regexp.MustCompile("`[^`\n]*`")
+	link       = regexp.MustCompile(`\]\(([^)\s]+)\)`)
+	heading    = regexp.MustCompile(`(?m)^#+ +(.*)$`)
+	notInSlug  = regexp.MustCompile(`[^\p{L}\p{N} _-]`)
+)
+
+func prose(t *testing.T, page string) string {
+	t.Helper()
+	text, err := os.ReadFile(page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fencedCode.ReplaceAllString(string(text), "")
+}
+
+func anchors(t *testing.T, page string) []string {
+	t.Helper()
+	var slugs []string
+	for _, match := range heading.FindAllStringSubmatch(prose(t, page), -1) {
+		slugs = append(slugs, strings.ReplaceAll(notInSlug.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return slugs
+}
+
+func TestRelativeLinksResolve(t *testing.T) {
+	pages := 0
+	err := filepath.WalkDir(".", func(page string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains([]string{".git", "dist", "tamp-data"}, entry.Name()):
+			return filepath.SkipDir
+		case filepath.Ext(page) != ".md":
+			return nil
+		}
+		pages++
+		for _, match := range link.FindAllStringSubmatch(inlineCode.ReplaceAllString(prose(t, page), ""), -1) {
+			if strings.Contains(match[1], ":") {
+				continue
+			}
+			file, anchor, _ := strings.Cut(match[1], "#")
+			target := page
+			if file != "" {
+				target = filepath.Join(filepath.Dir(page), file)
+			}
+			if _, err := os.Stat(target); err != nil || !filepath.IsLocal(target) {
+				t.Errorf("%s links to %s, which is not in the repository", page, match[1])
+			} else if anchor != "" && filepath.Ext(target) == ".md" && !slices.Contains(anchors(t, target), anchor) {
+				t.Errorf("%s links to %s, which is no heading of that page", page, match[1])
+			}
+		}
+		return nil
+	})
+	if err != nil || pages == 0 {
+		t.Fatalf("read %d pages: %v", pages, err)
+	}
+}
