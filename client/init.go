@@ -28,8 +28,8 @@ type InitOptions struct {
 // Init makes a cluster whose members are the client's addresses, in the order given, and returns its genesis.
 //
 // It changes nothing unless every member answers, and is either empty or already has this genesis.
-// So it can be repeated, and finishes an init that was interrupted. A member that lost its disk is given
-// the genesis that the others have, and recovers from them.
+// So it can be repeated, and finishes an init that was interrupted. It refuses an empty member of a cluster
+// that has run: that member has lost its disk, and must recover from the others.
 func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis, error) {
 	addresses := c.config.Addresses
 	genesis, err := options.genesis(addresses)
@@ -37,7 +37,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		return nil, err
 	}
 	var empty []int
-	founded := ""
+	founded, finished := "", false
 	for i, address := range addresses {
 		state, err := c.NodeStatus(ctx, address)
 		if err != nil {
@@ -59,6 +59,11 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		if state.GetId() != uint64(i+1) {
 			return nil, conflict("%s is member %d, but is given as member %d; check the addresses and their order", address, state.GetId(), i+1)
 		}
+		// An interrupted init leaves only the last members empty.
+		finished = finished || len(empty) > 0 || hasRun(state)
+	}
+	if finished && len(empty) > 0 {
+		return nil, conflict("%s is empty, but its cluster was already made; start it with --join %s so that it recovers", addresses[empty[0]], founded)
 	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
@@ -67,6 +72,15 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		}
 	}
 	return genesis, nil
+}
+
+// hasRun reports whether a member's view shows that every member once had the genesis, or that there is data.
+// A shard begins only when all its replicas have the genesis.
+func hasRun(state *tampv1.NodeStatus) bool {
+	everywhere := int(state.GetGenesis().GetReplicas()) == len(state.GetGenesis().GetMembers())
+	return state.GetReady() || slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool {
+		return shard.GetTables() > 0 || everywhere && shard.GetAppliedIndex() > 0
+	})
 }
 
 func conflict(format string, args ...any) error {

@@ -1,0 +1,362 @@
+package worker_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/scripted"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+const (
+	committed  = tampv1.VerdictKind_VERDICT_KIND_COMMITTED
+	late       = tampv1.VerdictKind_VERDICT_KIND_LATE
+	handedBack = tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK
+	storeDown  = tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+	failed     = tampv1.ReleaseCause_RELEASE_CAUSE_FAILED
+	badInput   = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT
+)
+
+var errDown = errors.New("503")
+
+// store serves input as every object, and keeps what is put.
+type store struct {
+	input   string
+	getErr  error
+	readErr error
+	down    atomic.Bool
+	objects sync.Map
+}
+
+func (s *store) Get(_ context.Context, _ string, offset, length int64) (io.ReadCloser, error) {
+	var body io.Reader = io.NewSectionReader(strings.NewReader(s.input), offset, length)
+	if s.readErr != nil {
+		body = io.MultiReader(body, iotest.ErrReader(s.readErr))
+	}
+	return io.NopCloser(body), s.getErr
+}
+
+func (s *store) Put(_ context.Context, path string, body io.ReadSeeker, _ int64) error {
+	if s.down.Load() {
+		return errDown
+	}
+	data, err := io.ReadAll(body)
+	s.objects.Store(path, string(data))
+	return err
+}
+
+func copyInput(ctx context.Context, task *worker.Task) (worker.Result, error) {
+	in, err := task.Open(ctx, task.Job.GetInputs()[0].GetFiles()[0])
+	if err != nil {
+		return worker.Result{}, err
+	}
+	defer in.Close()
+	out := task.Create("out")
+	defer out.Close()
+	if _, err := io.Copy(out, in); err != nil {
+		return worker.Result{}, err
+	}
+	file, err := out.Finish(ctx)
+	return worker.Result{Files: []*tampv1.File{file}}, err
+}
+
+type rig struct {
+	*scripted.Cluster
+	stop context.CancelFunc
+	wait func() error
+}
+
+// script runs a worker on a fake clock, against one scripted node.
+func script(t *testing.T, slots int, s worker.Store, merge worker.MergerFunc, test func(*testing.T, rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := scripted.New(t, 1)
+		c := cluster.Client()
+		ctx, stop := context.WithCancel(t.Context())
+		done := make(chan error, 1)
+		go func() {
+			done <- worker.Run(ctx, c, worker.Config{
+				Mergers: map[string]worker.Merger{"text": merge}, Store: s, Slots: slots, Logger: slog.New(slog.DiscardHandler),
+			})
+		}()
+		wait := sync.OnceValue(func() error { return <-done })
+		defer func() {
+			stop()
+			_ = wait()
+		}()
+		test(t, rig{cluster, stop, wait})
+	})
+}
+
+// calls gathers the next n calls, each as a frame of its own, however the worker framed them.
+func (r rig) calls(t *testing.T, n int) map[string][]scripted.Frame {
+	t.Helper()
+	kinds := map[string][]scripted.Frame{}
+	for n > 0 {
+		frame, ok := r.Within(time.Minute)
+		if !ok {
+			t.Fatalf("%d calls did not come", n)
+		}
+		for _, one := range split(frame) {
+			kinds[one.Kinds()] = append(kinds[one.Kinds()], one)
+			n--
+		}
+	}
+	return kinds
+}
+
+func split(frame scripted.Frame) (frames []scripted.Frame) {
+	for i := range frame.Calls {
+		one := frame
+		one.Calls = frame.Calls[i : i+1]
+		frames = append(frames, one)
+	}
+	return frames
+}
+
+// released expects a release with this cause, and the slot's next poll.
+func (r rig) released(t *testing.T, cause tampv1.ReleaseCause) *tampv1.ReleaseRequest {
+	t.Helper()
+	calls := r.calls(t, 2)
+	if len(calls["release"]) != 1 || len(calls["poll"]) != 1 {
+		t.Fatalf("got %v, want a release and a poll", calls)
+	}
+	release := calls["release"][0].Calls[0].GetRelease()
+	if release.GetCause() != cause || release.GetToken().GetCounter() != 1 {
+		t.Fatalf("got %v, want %v", release, cause)
+	}
+	return release
+}
+
+func TestResultAndNextPollShareAFrame(t *testing.T) {
+	s := &store{input: "hello"}
+	script(t, 1, s, copyInput, func(t *testing.T, r rig) {
+		r.Expect("poll").Answer(scripted.Grant(1))
+		frame := r.Expect("commit poll")
+		commit := frame.Calls[0].GetCommit()
+		file := commit.GetRuns()[0].GetFiles()[0]
+		if data, _ := s.objects.Load("t/1-out"); data != "hello" || file.GetPath() != "t/1-out" || file.GetBytes() != 5 || commit.GetToken().GetCounter() != 1 {
+			t.Fatalf("stored %q and sent %v", data, commit)
+		}
+		// A verdict that is slow to come, from another shard perhaps, does not hold up the next job.
+		frame.Answer(nil, scripted.Grant(2))
+		if got := r.Expect("commit poll").Calls[0].GetCommit().GetToken().GetCounter(); got != 2 {
+			t.Fatalf("committed %d, want 2", got)
+		}
+	})
+}
+
+func TestFailureIsReleasedWithItsCause(t *testing.T) {
+	fail := func(err error) worker.MergerFunc {
+		return func(context.Context, *worker.Task) (worker.Result, error) { return worker.Result{}, err }
+	}
+	blameInput := func(ctx context.Context, task *worker.Task) (worker.Result, error) {
+		_, _ = copyInput(ctx, task)
+		return worker.Result{}, &worker.BadInputError{Path: "in", Err: errors.New("corrupt")}
+	}
+	for name, test := range map[string]struct {
+		store  *store
+		merge  worker.MergerFunc
+		cause  tampv1.ReleaseCause
+		reason string
+	}{
+		"error":      {&store{}, fail(errors.New("no good")), failed, "no good"},
+		"long error": {&store{}, fail(errors.New("x" + strings.Repeat("é", 9000))), failed, "xéé"},
+		"panic":      {&store{}, func(context.Context, *worker.Task) (worker.Result, error) { panic("oops") }, failed, "oops"},
+		"nil file": {&store{}, func(context.Context, *worker.Task) (worker.Result, error) {
+			return worker.Result{Files: []*tampv1.File{nil}}, nil
+		}, failed, "nil file"},
+		"damaged input":           {&store{input: "hello"}, blameInput, badInput, "corrupt"},
+		"missing input":           {&store{getErr: fs.ErrNotExist}, copyInput, badInput, "not exist"},
+		"short input":             {&store{input: "hel"}, copyInput, badInput, "shorter"},
+		"outage":                  {&store{getErr: errDown}, copyInput, storeDown, "503"},
+		"broken transfer":         {&store{input: "hel", readErr: io.ErrUnexpectedEOF}, copyInput, storeDown, "EOF"},
+		"outage taken for damage": {&store{getErr: errDown}, blameInput, storeDown, "503"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, 1, test.store, test.merge, func(t *testing.T, r rig) {
+				r.Expect("poll").Answer(scripted.Grant(1))
+				release := r.released(t, test.cause)
+				if reason := release.GetReason(); !strings.Contains(reason, test.reason) || len(reason) > 1000 || reason != strings.ToValidUTF8(reason, "") {
+					t.Errorf("the reason is %q, want %q", reason, test.reason)
+				}
+				if (release.GetBadPath() == "in") != (test.cause == badInput) {
+					t.Errorf("the bad path is %q", release.GetBadPath())
+				}
+			})
+		})
+	}
+}
+
+func TestRejectedResultFailsItsAttemptOnlyIfTheLeaseIsOpen(t *testing.T) {
+	for answer, open := range map[*tampv1.Answer]bool{
+		scripted.Verdict(tampv1.VerdictKind_VERDICT_KIND_INVALID):     true,
+		scripted.Refusal(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST): true,
+		scripted.Verdict(tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):   false,
+		scripted.Verdict(late): false,
+	} {
+		script(t, 1, &store{input: "hello"}, copyInput, func(t *testing.T, r rig) {
+			r.Expect("poll").Answer(scripted.Grant(1))
+			r.Expect("commit poll").Answer(answer)
+			if open {
+				frame := r.Expect("release")
+				if release := frame.Calls[0].GetRelease(); release.GetCause() != failed || !strings.Contains(release.GetReason(), "scripted") {
+					t.Fatalf("got %v, want failed, with the cluster's reason", release)
+				}
+				frame.Answer(scripted.Verdict(late))
+			}
+			r.Quiet(9 * time.Second)
+		})
+	}
+}
+
+func TestLostLeaseStopsTheMergeAndFreesTheSlot(t *testing.T) {
+	cause := make(chan error, 1)
+	script(t, 1, nil, func(ctx context.Context, _ *worker.Task) (worker.Result, error) {
+		<-ctx.Done()
+		cause <- context.Cause(ctx)
+		return worker.Result{}, ctx.Err()
+	}, func(t *testing.T, r rig) {
+		r.Expect("poll").Answer(scripted.Grant(1))
+		r.Expect("renew").Answer(scripted.Verdict(late))
+		r.Expect("poll")
+	})
+	if err := <-cause; !errors.Is(err, client.ErrLeaseLost) {
+		t.Fatalf("the merge ended with %v", err)
+	}
+}
+
+func TestStoreOutageCausesNoRetryStormAndEndsByItself(t *testing.T) {
+	const slots = 50
+	s := &store{input: "hello"}
+	s.down.Store(true)
+	script(t, slots, s, copyInput, func(t *testing.T, r rig) {
+		attempts := 0
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+			frame, _ := r.Within(time.Second)
+			for _, one := range split(frame) {
+				if one.Kinds() == "poll" {
+					attempts++
+					one.Answer(scripted.Grant(1))
+				} else if cause := one.Calls[0].GetRelease().GetCause(); cause != storeDown {
+					t.Fatalf("an outage was reported as %v", cause)
+				} else {
+					one.Answer(scripted.Verdict(late))
+				}
+			}
+		}
+		if attempts < slots+15 || attempts > slots+36 {
+			t.Fatalf("%d slots made %d attempts in a minute, want one each and then one every 2 to 4 s", slots, attempts)
+		}
+		synctest.Wait()
+		s.down.Store(false)
+		for polled := false; !polled; {
+			frame, _ := r.Within(time.Second)
+			for _, one := range split(frame) {
+				if polled = one.Kinds() == "poll"; polled {
+					one.Answer(scripted.Grant(1))
+				} else {
+					one.Answer(scripted.Verdict(late))
+				}
+			}
+		}
+		since := time.Now()
+		if calls := r.calls(t, slots+1); len(calls["poll"]) != slots || time.Since(since) != 0 {
+			t.Fatalf("%d slots polled within %v of a success, want all at once", len(calls["poll"]), time.Since(since))
+		}
+	})
+}
+
+func TestShutdownHandsBackDeclinesAndAwaitsVerdicts(t *testing.T) {
+	merge := func(ctx context.Context, task *worker.Task) (worker.Result, error) {
+		<-ctx.Done()
+		switch task.Job.GetId() {
+		case 1: // Finishes just then.
+			return worker.Result{}, nil
+		case 2: // Hangs.
+			time.Sleep(30 * time.Second)
+		}
+		return worker.Result{}, &worker.BadInputError{Path: "in", Err: errors.New("cut short")}
+	}
+	script(t, 4, nil, merge, func(t *testing.T, r rig) {
+		for i, poll := range r.calls(t, 4)["poll"][:3] {
+			poll.Answer(scripted.Grant(uint64(i + 1)))
+		}
+		synctest.Wait()
+		r.stop()
+		calls := r.calls(t, 3)
+		if len(calls["commit"]) != 1 || len(calls["release"]) != 1 || len(calls["decline"]) != 1 {
+			t.Fatalf("got %v, want a commit, a release and a decline", calls)
+		}
+		calls["commit"][0].Answer(scripted.Verdict(committed))
+		calls["decline"][0].Answer(&tampv1.Answer{})
+		calls["release"][0].Answer(scripted.Verdict(late))
+		hung := r.Expect("release")
+		for _, frame := range []scripted.Frame{calls["release"][0], hung} {
+			if release := frame.Calls[0].GetRelease(); release.GetCause() != handedBack {
+				t.Errorf("got %v, want it handed back", release)
+			}
+		}
+		since := time.Now()
+		time.AfterFunc(500*time.Millisecond, func() { hung.Answer(scripted.Verdict(late)) })
+		if err := r.wait(); err != nil || time.Since(since) != 500*time.Millisecond {
+			t.Fatalf("returned %v after %v, want nil at the last answer", err, time.Since(since))
+		}
+	})
+}
+
+func TestShutdownDoesNotWaitForEverForADeadCluster(t *testing.T) {
+	script(t, 1, &store{input: "hello"}, copyInput, func(t *testing.T, r rig) {
+		r.Expect("poll").Answer(scripted.Grant(1))
+		r.Expect("commit poll").Node.Kill()
+		since := time.Now()
+		r.stop()
+		if err := r.wait(); err != nil || time.Since(since) != 5*time.Second {
+			t.Fatalf("returned %v after %v, want nil after 5 s", err, time.Since(since))
+		}
+	})
+}
+
+func TestRefusedPollEndsTheWorker(t *testing.T) {
+	script(t, 1, nil, copyInput, func(t *testing.T, r rig) {
+		r.Expect("poll").Answer(scripted.Refusal(tampv1.RefusalCode_REFUSAL_CODE_DENIED))
+		if err := r.wait(); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestLargeOutputIsWholeAndLeavesNoFile(t *testing.T) {
+	temp := t.TempDir()
+	t.Setenv("TMPDIR", temp)
+	s := &store{input: strings.Repeat("0123456789a", 300_001)}
+	lease := scripted.Grant(1).GetLease()
+	input := lease.GetJob().GetInputs()[0].GetFiles()[0]
+	input.Bytes = uint64(len(s.input))
+	task := worker.NewTask(lease, s, nil)
+	if _, err := copyInput(t.Context(), task); err != nil {
+		t.Fatal(err)
+	}
+	if data, _ := s.objects.Load("t/1-out"); data != s.input {
+		t.Error("the output differs from what was written")
+	}
+	if left, _ := os.ReadDir(temp); len(left) > 0 {
+		t.Errorf("left %v behind", left)
+	}
+	input.Bytes = 1000
+	if err := iotest.TestReader(task.ReaderAt(t.Context(), input), []byte(s.input[:1000])); err != nil {
+		t.Error(err)
+	}
+}
