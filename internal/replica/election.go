@@ -77,7 +77,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 
 // tickFollower replaces Raft's own election timer, whose jitter cannot be seeded.
 func (r *Replica) tickFollower() {
-	r.raft.TickQuiesced() //nolint:staticcheck // The only way to age the leader's lease without that timer.
+	r.raft.TickQuiesced() // Ages the leader's lease, and nothing else.
 	e := &r.election
 	if e.timer > 0 && r.disk.term == r.log.term {
 		e.timer--

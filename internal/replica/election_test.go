@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // running returns a group that has a leader and is applying entries. Times in these tests are simulated.
-func running(t testing.TB, seed uint64, size int) *world {
+func running(t *testing.T, seed uint64, size int) *world {
 	t.Helper()
 	w := newWorld(seed, size)
 	w.floor = 20_000
@@ -20,7 +23,7 @@ func running(t testing.TB, seed uint64, size int) *world {
 	return w
 }
 
-func (w *world) require(t testing.TB, ok bool, what string) {
+func (w *world) require(t *testing.T, ok bool, what string) {
 	t.Helper()
 	if !ok {
 		t.Fatalf("at %v, %s%s", w.now, what, w.describe())
@@ -116,6 +119,38 @@ func TestALeaderWithAStalledDiskGoesOnCommittingAndHandsOver(t *testing.T) {
 	w.require(t, w.progresses(time.Second), "it did not come back")
 }
 
+func TestALeaderAppliesWhatItsFollowersHaveSynced(t *testing.T) {
+	w := running(t, 1, 3)
+	leader := w.leader()
+	leader.syncTime = 400 * ms
+	var lag time.Duration
+	w.runUntil(5*time.Second, func() bool {
+		lag = max(lag, w.now-leader.machine.state.proposedAt)
+		return false
+	})
+	t.Logf("the leader's state was at most %v old", lag)
+	w.require(t, lag < 50*ms, "the leader waited for its own disk")
+}
+
+// Two other votes could elect it, and after a crash it could lead the same term again.
+func TestACandidateAsksForNoVoteBeforeItsTermIsSynced(t *testing.T) {
+	w := running(t, 1, 3)
+	w.writing = 0
+	w.run(100 * ms)
+	asked := 0
+	w.watch = func(from *node, m *wire.RaftMessage) time.Duration {
+		if pb.MessageType(m.GetType()) == pb.MsgVote {
+			asked++
+			w.require(t, from.disk.state.GetTerm() >= m.GetTerm(), "the request left first")
+		}
+		return 0
+	}
+	leader := w.leader()
+	leader.deliver(func() { leader.replica.TransferLeadership(0) })
+	w.run(time.Second)
+	w.require(t, asked > 0, "nobody campaigned")
+}
+
 func TestAGroupWithOnlySlowDisksElectsALeader(t *testing.T) {
 	for seed := range uint64(20) {
 		w := running(t, seed, 3)
@@ -205,4 +240,18 @@ func TestASingleMemberReadsItsLastEntryAfterACrash(t *testing.T) {
 	n.read(func(err error) { answered = err == nil })
 	w.run(100 * ms)
 	w.require(t, answered, "the read was not answered")
+}
+
+// BenchmarkCommit is the cost of one entry on all three members, the fake network and disks included.
+func BenchmarkCommit(b *testing.B) {
+	w := newWorld(1, 3)
+	w.writing, w.reading, w.entryBytes = 0, 0, 16<<10
+	w.startAll()
+	w.run(time.Second)
+	leader := w.leader()
+	b.ReportAllocs()
+	for b.Loop() {
+		leader.deliver(leader.propose)
+		w.run(ms)
+	}
 }

@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/tamp/internal/recovery"
 	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 func (n *node) override() (err error) {
@@ -177,4 +181,37 @@ func TestAReplacedMachineThatReturnsMustRecover(t *testing.T) {
 	n.start()
 	w.nodes[2].start()
 	w.require(t, n.waits("no reply from members [1]"), "the old machine took part without the replacement's entries")
+}
+
+func TestMessagesFromBeforeARecoveryAreRefused(t *testing.T) {
+	w := running(t, 1, 3)
+	n, leader := w.nodes[1], w.leader()
+	lives := n.disk.state.GetLives()
+	late := &wire.ReplicaMessage{From: lives[1], To: lives[0], Body: &wire.ReplicaMessage_Raft{
+		Raft: &wire.RaftMessage{Type: int32(pb.MsgHeartbeat), Term: 100},
+	}}
+	n.loseDisk(fakeDisk{})
+	n.start()
+	w.require(t, w.progresses(time.Second), "the member did not recover")
+	leader.crash()
+	leader.start()
+	w.require(t, w.progresses(time.Second), "the leader did not restart")
+	w.send(n.id, leader.id, late)
+	w.run(time.Second)
+	w.require(t, leader.replica.Status().Term < 100, "a message from an earlier life was heard")
+}
+
+func TestABootMovesTheMarkerBeforeItReliesOnTheDisk(t *testing.T) {
+	w := running(t, 1, 3)
+	n := w.nodes[1]
+	w.runUntil(time.Second, func() bool { return n.writing != nil })
+	w.writing = 0
+	before, landed := n.disk.clone(), n.writing
+	n.writing = nil
+	n.crash()
+	n.disk.apply(landed)
+	n.start()
+	w.run(time.Second)
+	w.require(t, !n.recovering() && n.disk.state.GetLives()[1] == before.state.GetLives()[1], "a disk one write ahead was not trusted")
+	w.require(t, !recovery.Intact(before.state, n.marker), "the marker still vouches for a disk that lacks an acknowledged entry")
 }
