@@ -1,0 +1,119 @@
+// Package collector is the only part of Tamp that deletes objects: files that were replaced, and
+// orphans, which were uploaded under a lease and never committed.
+//
+// What it decides stays true for ever, so it needs no lease of its own. A collector that is paused,
+// deposed or running beside another can only repeat a deletion. It works where the shard leads just to
+// avoid that waste.
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// How often a chore with nothing to do looks again. It also lets work gather into batches.
+	idleRest = 500 * time.Millisecond
+	// After a failure the rest doubles, up to this.
+	maxBackoff = 15 * time.Second
+	// A lasting failure is logged this often.
+	warningInterval = time.Minute
+)
+
+// A Shard is one node's replica of a shard. The functions given to it run on the shard's loop.
+type Shard interface {
+	Leads() bool
+	// Inspect shows the catalog as this replica has it, which may be behind. It sends no message.
+	Inspect(context.Context, func(*catalog.Catalog)) error
+	// Read shows a catalog that includes everything acknowledged before the call.
+	Read(context.Context, func(*catalog.Catalog)) error
+	// Log returns once the reports are applied.
+	Log(context.Context, []*wire.Collected) error
+}
+
+type collector struct {
+	shard Shard
+	open  func(*tampv1.Store) (Store, error)
+	log   *slog.Logger
+
+	mu sync.Mutex
+	// The open store, and the settings that it was opened with.
+	store  Store
+	config *tampv1.Store
+}
+
+// Run collects a shard's garbage whenever this node leads it, until ctx ends.
+func Run(ctx context.Context, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) {
+	c := &collector{shard: shard, open: open, log: log}
+	var chores sync.WaitGroup
+	for name, step := range map[string]func(context.Context) (time.Duration, error){
+		"deleting replaced files":   (&replaced{collector: c}).deleteDue,
+		"retrying held files":       (&replaced{collector: c}).retryHeld,
+		"sweeping suspect tables":   (&suspects{collector: c, visits: map[uint64]visit{}}).step,
+		"sweeping the whole folder": (&fullSweep{collector: c, ended: time.Now()}).step,
+	} {
+		chores.Go(func() { c.repeat(ctx, name, step) })
+	}
+	chores.Wait()
+	if c.store != nil {
+		c.store.Close()
+	}
+}
+
+// repeat runs the steps of one chore, each after the rest that the last asked for.
+func (c *collector) repeat(ctx context.Context, name string, step func(context.Context) (time.Duration, error)) {
+	var warned time.Time
+	for backoff := idleRest; ; {
+		rest, err := idleRest, error(nil)
+		if c.shard.Leads() {
+			rest, err = step(ctx)
+		}
+		if err == nil {
+			backoff = idleRest
+		} else {
+			rest, backoff = backoff, min(2*backoff, maxBackoff)
+			if ctx.Err() == nil && c.shard.Leads() && time.Since(warned) >= warningInterval {
+				warned = time.Now()
+				c.log.Warn("the collector is waiting, and will try again", "chore", name, "error", err)
+			}
+		}
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// inspect runs f on this replica's catalog, and returns the store that its settings name. That is nil
+// in a cluster that holds only metadata.
+func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (Store, error) {
+	var config *tampv1.Store
+	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
+		config = cat.Settings().GetStore()
+		f(cat)
+	})
+	if err != nil || config.GetEndpoint() == "" {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Settings are replaced, never changed.
+	if config != c.config {
+		store, err := c.open(config)
+		if err != nil {
+			return nil, err
+		}
+		if c.store != nil {
+			c.store.Close()
+		}
+		c.store, c.config = store, config
+	}
+	return c.store, nil
+}
