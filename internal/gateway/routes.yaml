@@ -1,0 +1,24 @@
+# The HTTP route of each call. They are kept out of the .proto files so that the public packages
+# need neither the gateway nor Google's annotations.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: tamp.v1.Tamp.BeginIngest, post: "/v1/tables/{table}/ingests"}
+    - {selector: tamp.v1.Tamp.Pin, post: "/v1/tables/{table}/pins"}
+    - {selector: tamp.v1.Tamp.Poll, post: /v1/poll, body: "*"}
+    - {selector: tamp.v1.Tamp.Renew, post: /v1/renew, body: "*"}
+    - {selector: tamp.v1.Tamp.Commit, post: /v1/commit, body: "*"}
+    - {selector: tamp.v1.Tamp.Release, post: /v1/release, body: "*"}
+    - {selector: tamp.v1.Tamp.ListFiles, get: "/v1/tables/{table}/files"}
+    - {selector: tamp.v1.Tamp.GetTable, get: "/v1/tables/{table}"}
+    - {selector: tamp.v1.Tamp.CreateTable, post: /v1/tables, body: spec}
+    - {selector: tamp.v1.Tamp.AlterTable, patch: "/v1/tables/{table}", body: "*"}
+    - {selector: tamp.v1.Tamp.DropTable, delete: "/v1/tables/{table}"}
+    - {selector: tamp.v1.Tamp.ListTables, get: /v1/tables}
+    - {selector: tamp.v1.Tamp.ListJobs, get: /v1/jobs}
+    - {selector: tamp.v1.Tamp.CancelJob, delete: "/v1/tables/{table}/jobs/{job}"}
+    - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}
+    - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
+    - {selector: tamp.v1.Tamp.Override, post: /v1/override}
+    - {selector: tamp.v1.Tamp.Status, get: /v1/status}
