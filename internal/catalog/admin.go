@@ -54,12 +54,19 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 			"table %q exists with another format, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
+	case t == nil && c.formats[spec.GetFormat()] == 0 && len(c.formats) >= maxShardFormats:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "tables already have %d formats, which is the limit", maxShardFormats)
 	case t == nil:
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), spec)
-		c.byName[spec.GetName()] = t
+		c.name(t)
 	}
 	return &wire.Outcome{Table: t.Info()}
+}
+
+func (c *Catalog) name(t *Table) {
+	c.byName[t.spec.GetName()] = t
+	c.formats[t.spec.GetFormat()]++
 }
 
 func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
@@ -118,6 +125,9 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())
+	if c.formats[t.spec.GetFormat()]--; c.formats[t.spec.GetFormat()] == 0 {
+		delete(c.formats, t.spec.GetFormat())
+	}
 	c.tableChanged(t)
 	return outcome
 }

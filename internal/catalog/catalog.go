@@ -51,6 +51,7 @@ type Catalog struct {
 
 	// The rest is derived.
 	gauges     gauges
+	formats    map[string]int // How many tables have each.
 	dueGarbage *btree.BTreeG[garbageHead]
 	lastDueMs  int64
 	holding    btree.Map[uint64, *Table] // Tables with held garbage.
@@ -76,6 +77,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		totals:       &wire.Totals{},
 		tables:       map[uint64]*Table{},
 		byName:       map[string]*Table{},
+		formats:      map[string]int{},
 		leases:       newLeaseSet(),
 		waiting:      map[uint64]*Job{},
 		verdicts:     verdictMemory{pages: map[uint64]*verdictPage{}},
@@ -84,13 +86,8 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	}
 }
 
-// Observe sets the observer, and tells it of the jobs that already wait.
-func (c *Catalog) Observe(o Observer) {
-	c.observer = o
-	for _, j := range c.waitingJobs() {
-		o.JobWaits(j)
-	}
-}
+// Observe sets the observer.
+func (c *Catalog) Observe(o Observer) { c.observer = o }
 
 // ShardOf returns the shard that holds a table.
 func ShardOf(table string, shards uint32) uint32 {

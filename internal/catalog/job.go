@@ -41,13 +41,15 @@ func (j *Job) Positions() []uint64 {
 // Waiting returns the job with this id if it needs an attempt, or nil.
 func (c *Catalog) Waiting(id uint64) *Job { return c.waiting[id] }
 
-func (c *Catalog) waitingJobs() []*Job {
+// WaitingJobs returns the jobs that need an attempt, oldest first.
+func (c *Catalog) WaitingJobs() []*Job {
 	return slices.SortedFunc(maps.Values(c.waiting), byJobID)
 }
 
 func byJobID(a, b *Job) int { return cmp.Compare(a.ID, b.ID) }
 
-func noJob() *wire.Outcome {
+// NoJob returns the outcome of a claim that got nothing.
+func NoJob() *wire.Outcome {
 	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_NO_JOB}}
 }
 
@@ -58,7 +60,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	}
 	t := c.tables[g.GetTable()]
 	if t == nil || !t.Merging() {
-		return noJob()
+		return NoJob()
 	}
 	var j *Job
 	if g.GetJob() == 0 {
@@ -67,7 +69,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		delete(c.waiting, j.ID)
 	}
 	if j == nil {
-		return noJob()
+		return NoJob()
 	}
 	j.attempts++
 	j.worker, j.build = g.GetWorker(), g.GetBuild()
@@ -201,14 +203,14 @@ func (j *Job) positionOf(path string) uint64 {
 func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	j := c.waiting[req.GetJob()]
 	if j == nil {
-		return noJob()
+		return NoJob()
 	}
 	positions := j.Positions()
 	parts := [][]uint64{positions[:len(positions)/2], positions[len(positions)/2:]}
 	if bad := req.GetQuarantine(); slices.Contains(positions, bad) {
 		parts = [][]uint64{{bad}}
 	} else if bad != 0 || len(positions) == 1 {
-		return noJob()
+		return NoJob()
 	}
 	c.cancel(j)
 	for _, part := range parts {

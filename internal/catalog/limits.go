@@ -32,7 +32,8 @@ const (
 	maxKeyBytes       = 4096
 	maxBlobBytes      = 4096
 	maxCommitFiles    = 10_000
-	maxFormats        = 32
+	maxFormats        = 32 // In a poll.
+	maxShardFormats   = 256
 	maxFanIn          = 100
 	maxJobPackedBytes = 1 << 20
 	maxDeclinedPolls  = 100_000

@@ -59,7 +59,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
 	if !t.dropped {
-		c.byName[t.spec.GetName()] = t
+		c.name(t)
 	}
 	for _, p := range h.GetProducers() {
 		t.producers.Set(p.GetName(), p.GetSequence())

@@ -31,8 +31,10 @@ type Forward struct {
 	// The door's clock, which the leader echoes.
 	SentMs int64 `protobuf:"varint,3,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	// One for each command.
-	Ids           []uint64   `protobuf:"varint,4,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Commands      []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Ids      []uint64   `protobuf:"varint,4,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Rises with each Forward. The leader drops one that was overtaken or repeated.
+	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Forward) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Forward) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // From a shard's leader to a door: outcomes and the work on offer. It is also the leader's heartbeat.
@@ -356,13 +365,14 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x17internal/wire/log.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x8e\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x17internal/wire/log.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
 	"\asent_ms\x18\x03 \x01(\x03R\x06sentMs\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
-	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xb9\x01\n" +
+	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"\xb9\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

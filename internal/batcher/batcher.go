@@ -1,0 +1,98 @@
+// Package batcher holds the commands that wait for the log, and cuts them into entries.
+//
+// Each table has its own queue, and tables take turns. So a table's commands keep their order, and
+// 10,000 results for one table become several entries with the other tables' commands in each.
+package batcher
+
+// A Batcher queues items by table. The zero Batcher is empty.
+type Batcher[T any] struct {
+	queues map[uint64]*queue[T]
+	turns  []*queue[T] // The queues that have items, next first.
+	spare  []*queue[T]
+	size   Size
+}
+
+// Size measures items.
+type Size struct{ Items, Bytes int }
+
+// Reaches reports whether either measure is at its limit.
+func (s Size) Reaches(limit Size) bool { return s.Items >= limit.Items || s.Bytes >= limit.Bytes }
+
+// Times returns the size of n such batches.
+func (s Size) Times(n int) Size { return Size{s.Items * n, s.Bytes * n} }
+
+type queue[T any] struct {
+	table uint64
+	items []sized[T]
+	next  int
+}
+
+type sized[T any] struct {
+	item  T
+	bytes int
+}
+
+// A queue that grew beyond this in a burst is not kept for reuse.
+const maxSpareItems = 1024
+
+// Size returns how much is waiting.
+func (b *Batcher[T]) Size() Size { return b.size }
+
+// Add queues an item behind the others of its table.
+func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
+	q := b.queues[table]
+	if q == nil {
+		if b.queues == nil {
+			b.queues = map[uint64]*queue[T]{}
+		}
+		if n := len(b.spare); n > 0 {
+			q, b.spare = b.spare[n-1], b.spare[:n-1]
+		} else {
+			q = &queue[T]{}
+		}
+		q.table = table
+		b.queues[table] = q
+		b.turns = append(b.turns, q)
+	}
+	if len(q.items) == cap(q.items) && q.next > 0 {
+		// Growing would copy the taken ones too, for as long as the queue never empties.
+		q.items, q.next = q.items[q.next:], 0
+	}
+	q.items = append(q.items, sized[T]{item, bytes})
+	b.size.Items++
+	b.size.Bytes += bytes
+}
+
+// Cut appends items to batch, one from each table in turn, until they reach the limit.
+func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
+	for taken := (Size{}); len(b.turns) > 0 && !taken.Reaches(limit); {
+		q := b.turns[0]
+		b.turns = b.turns[1:]
+		first := q.items[q.next]
+		q.items[q.next] = sized[T]{}
+		batch = append(batch, first.item)
+		taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
+		b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
+		if q.next++; q.next < len(q.items) {
+			b.turns = append(b.turns, q)
+			continue
+		}
+		delete(b.queues, q.table)
+		if cap(q.items) <= maxSpareItems {
+			q.items, q.next = q.items[:0], 0
+			b.spare = append(b.spare, q)
+		}
+	}
+	return batch
+}
+
+// All yields every waiting item.
+func (b *Batcher[T]) All(yield func(T) bool) {
+	for _, q := range b.turns {
+		for _, s := range q.items[q.next:] {
+			if !yield(s.item) {
+				return
+			}
+		}
+	}
+}

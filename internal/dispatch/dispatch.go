@@ -1,0 +1,215 @@
+// Package dispatch decides which jobs start, and what becomes of those that fail.
+//
+// Every replica notes, as entries are applied, the places where a merge may have become possible.
+// Only the leader looks at them, and only when a slot is free, so planning costs the same for each
+// job whatever the size of the table. Nothing here is replicated: the catalog checks each decision.
+package dispatch
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A search for work stops after this many hints that came to nothing, so that the step loop goes on.
+const maxMisses = 2048
+
+// A Dispatcher follows one catalog.
+type Dispatcher struct {
+	catalog *catalog.Catalog
+	now     time.Duration
+	leading bool
+
+	tables  map[uint64]*table
+	formats []*format // By name.
+	turn    int       // Rotates among the formats of a poll.
+	resting *btree.BTreeG[rest]
+	retries retries
+
+	misses int
+	runs   []catalog.Run // Scratch.
+}
+
+// A format holds the tables that may have work for the workers that can merge it.
+type format struct {
+	name  string
+	turns []*table // Next first. Taking turns is how tables share workers.
+	// Hints, due retries and tentative grants: a rough count of the jobs that there are.
+	chances, tentative int
+}
+
+type table struct {
+	*catalog.Table
+	format *format
+	queued bool // It is in its format's turns.
+
+	fresh, resting hints
+	lastCell       catalog.Place // Past the cell of the last job. Cells take turns too.
+	retries        []uint64      // Jobs that are due for another attempt.
+	tentative      catalog.Spans[struct{}]
+}
+
+// New starts to follow a catalog. It reads every run once.
+func New(c *catalog.Catalog) *Dispatcher {
+	d := &Dispatcher{
+		catalog: c, tables: map[uint64]*table{},
+		resting: btree.NewBTreeGOptions(rest.less, btree.Options{NoLocks: true}),
+		retries: newRetries(),
+	}
+	for t := range c.TablesAfter(0) {
+		if t.Backlog() > 0 {
+			d.TableChanged(t)
+		}
+	}
+	c.Observe(d)
+	return d
+}
+
+// SetTime gives the node's monotonic time, and wakes what was waiting for it.
+func (d *Dispatcher) SetTime(now time.Duration) {
+	d.now, d.misses = now, 0
+	d.wakeRested()
+	d.wakeRetries()
+}
+
+func (d *Dispatcher) table(of *catalog.Table) *table {
+	t := d.tables[of.ID()]
+	if t == nil {
+		name := of.Spec().GetFormat()
+		i, found := d.findFormat(name)
+		if !found {
+			d.formats = slices.Insert(d.formats, i, &format{name: name})
+		}
+		t = &table{Table: of, format: d.formats[i]}
+		d.tables[of.ID()] = t
+	}
+	return t
+}
+
+func (d *Dispatcher) findFormat(name string) (int, bool) {
+	return slices.BinarySearchFunc(d.formats, name, func(f *format, name string) int { return strings.Compare(f.name, name) })
+}
+
+func (t *table) enqueue() {
+	if !t.queued {
+		t.queued = true
+		t.format.turns = append(t.format.turns, t)
+	}
+}
+
+// Offers returns the formats that have a job ready. It also reports whether it gave up looking, in
+// which case it should be asked again after SetTime.
+func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
+	for _, f := range d.formats {
+		if _, ok := d.next(f); ok {
+			// One hint may stand for a whole backlog, so the offer also grows with what was just taken.
+			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(min(f.chances+2*f.tentative, 1<<30))})
+		}
+	}
+	return offers, d.misses >= maxMisses
+}
+
+// A choice is a waiting job, or the inputs of a new one.
+type choice struct {
+	job    uint64
+	hint   hint
+	inputs []catalog.Run
+	beyond *catalog.Run // The free run after the inputs, if there is one.
+}
+
+// next finds the job that should start next, and leaves its table first in turn.
+func (d *Dispatcher) next(f *format) (choice, bool) {
+	for len(f.turns) > 0 {
+		t := f.turns[0]
+		if job := d.dueRetry(t); job != 0 {
+			return choice{job: job}, true
+		}
+		for h, ok := t.fresh.after(t.lastCell); ok; h, ok = t.fresh.after(t.lastCell) {
+			if d.misses >= maxMisses {
+				return choice{}, false
+			}
+			if c, ok := d.examine(t, h); ok {
+				return c, true
+			}
+			d.misses++
+		}
+		f.turns, t.queued = f.turns[1:], false
+	}
+	return choice{}, false
+}
+
+// Plan returns a grant for a claim, or nil. Its inputs count as reserved until Settle.
+func (d *Dispatcher) Plan(claim *wire.Claim) *wire.Grant {
+	names := claim.GetPoll().GetFormats()
+	d.turn++
+	for n := range names {
+		i, found := d.findFormat(names[(d.turn+n)%len(names)])
+		if !found {
+			continue
+		}
+		f := d.formats[i]
+		c, ok := d.next(f)
+		if !ok {
+			continue
+		}
+		t := f.turns[0]
+		f.turns = append(f.turns[1:], t)
+		f.tentative++
+		g := &wire.Grant{
+			Table: t.ID(), Job: c.job, Session: claim.GetSession(), Call: claim.GetCall(),
+			Worker: claim.GetPoll().GetWorker(), Build: claim.GetPoll().GetBuild(),
+		}
+		if c.job != 0 {
+			delete(d.retries.due, c.job)
+		} else {
+			t.take(c, g)
+		}
+		return g
+	}
+	return nil
+}
+
+func (t *table) take(c choice, g *wire.Grant) {
+	s := catalog.SpanOf(c.inputs)
+	s.Cell = c.hint.Cell
+	t.tentative.Add(s, struct{}{})
+	t.lastCell = catalog.Place{Cell: s.Cell, Position: ^uint64(0)}
+	if s.Holds(c.hint.Position) {
+		t.removeFresh(c.hint.Span())
+	}
+	if c.beyond != nil {
+		t.addFresh(hint{Place: c.beyond.Place, quiet: c.hint.quiet})
+	}
+	g.Partition, g.Window, g.Positions = s.Partition, s.Window, make([]uint64, len(c.inputs))
+	for i := range c.inputs {
+		g.Positions[i] = c.inputs[i].Position
+	}
+}
+
+// Settle ends the tentative reservation of a planned grant that was applied, refused or lost.
+func (d *Dispatcher) Settle(g *wire.Grant) {
+	t := d.tables[g.GetTable()]
+	t.format.tentative--
+	if g.GetJob() != 0 {
+		if j := d.catalog.Waiting(g.GetJob()); j != nil && !d.retries.scheduled(j.ID) {
+			d.JobWaits(j)
+		}
+		return
+	}
+	positions := g.GetPositions()
+	cell := catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}
+	s := catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	t.tentative.Remove(s)
+	for held := range t.Reserved().Overlapping(s) {
+		if held == s {
+			return
+		}
+	}
+	d.runs = t.Around(s, 1, d.runs)
+	d.Freed(t.Table, d.runs)
+}

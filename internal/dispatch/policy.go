@@ -1,0 +1,95 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+)
+
+// pressureRuns is how long a stretch may grow before it is merged with no regard for similarity.
+// It leaves room for a few tiers of sizes, and it bounds how far a hint is examined.
+func pressureRuns(fanIn int) int { return max(32, 4*fanIn) }
+
+// pressed reports whether the table's writers are being held back, so that no merge should wait.
+func pressed(t *catalog.Table) bool { return t.Backlog() > t.Spec().GetPolicy().GetMaxBacklogRuns() }
+
+// examine returns a job from a hint's stretch. If there is none, it drops the hint or lets it rest.
+func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
+	fanIn := int(t.Spec().GetPolicy().GetFanIn())
+	d.runs = t.Around(h.Span(), pressureRuns(fanIn), d.runs)
+	stretch := t.freeAround(d.runs, h.Position)
+	if len(stretch) < 2 {
+		t.removeFresh(h.Span())
+		return choice{}, false
+	}
+	first, n := choose(stretch, fanIn, h.quiet || pressed(t.Table))
+	if n == 0 {
+		d.rest(t, h, catalog.SpanOf(stretch))
+		return choice{}, false
+	}
+	c := choice{hint: h, inputs: stretch[first : first+n]}
+	if first+n < len(stretch) {
+		c.beyond = &stretch[first+n]
+	}
+	return c, true
+}
+
+// freeAround returns the adjacent runs that are mergeable and in no job, around a position.
+func (t *table) freeAround(runs []catalog.Run, position uint64) []catalog.Run {
+	at := slices.IndexFunc(runs, func(run catalog.Run) bool { return run.Position == position })
+	if at < 0 {
+		return nil
+	}
+	// The free positions lie strictly between the nearest reservations.
+	below, above := uint64(0), ^uint64(0)
+	narrow := func(s catalog.Span) bool {
+		if s.Last < position {
+			below = max(below, s.Last)
+		} else {
+			above = min(above, s.First)
+		}
+		return s.Last < position
+	}
+	all := catalog.SpanOf(runs)
+	t.Reserved().Overlapping(all)(func(s catalog.Span, _ *catalog.Job) bool { return narrow(s) })
+	t.tentative.Overlapping(all)(func(s catalog.Span, _ struct{}) bool { return narrow(s) })
+	free := func(i int) bool {
+		return 0 <= i && i < len(runs) && below < runs[i].Position && runs[i].Position < above && t.Mergeable(&runs[i])
+	}
+	if !free(at) {
+		return nil
+	}
+	first, last := at, at
+	for free(first - 1) {
+		first--
+	}
+	for free(last + 1) {
+		last++
+	}
+	return runs[first : last+1]
+}
+
+// choose picks adjacent inputs from a stretch: the oldest fanIn of similar size or, if the stretch
+// is long or must not wait, the smallest. It returns n = 0 to wait.
+func choose(stretch []catalog.Run, fanIn int, urgent bool) (first, n int) {
+	n = min(fanIn, len(stretch))
+	smallest := ^uint64(0)
+	for i := 0; i+n <= len(stretch); i++ {
+		var sum, largest uint64
+		for k := i; k < i+n; k++ {
+			sum, largest = sum+stretch[k].Bytes, max(largest, stretch[k].Bytes)
+		}
+		// No input is over twice the mean, so each byte's run grows by half the fan-in or more with
+		// every rewrite. The second test keeps that growth above 1 for the smallest fan-ins.
+		if n == fanIn && largest <= 2*sum/uint64(n) && largest <= sum-sum/3 {
+			return i, n
+		}
+		if sum < smallest {
+			first, smallest = i, sum
+		}
+	}
+	if urgent || len(stretch) >= pressureRuns(fanIn) {
+		return first, n
+	}
+	return 0, 0
+}

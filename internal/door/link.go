@@ -1,0 +1,190 @@
+package door
+
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// A shard that has not reported for this long is offered no slots, and gives back those it has.
+	silentAfter = 200 * time.Millisecond
+	// Clients are sent elsewhere after this long without an echo. It is longer than an election.
+	unreachableAfter = 750 * time.Millisecond
+	firstResend      = 300 * time.Millisecond
+	slowestResend    = 600 * time.Millisecond
+	// A claim that was sent twice may be granted after its first answer. It is watched for this long.
+	watchResentClaim = 5 * time.Second
+	// A Forward ends once it has this many bytes of commands.
+	maxForwardBytes = 1 << 20
+)
+
+// A link is the door's end of its exchange with one shard's leader.
+type link struct {
+	shard          uint32
+	leader, term   uint64
+	heardAt        time.Duration
+	reachableUntil time.Duration
+	offers         []*wire.Offer
+	claims         int // Without an outcome yet.
+
+	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.
+	ops      []*op
+	finished uint64
+	unsent   []*op
+	forwards uint64
+	sentAt   time.Duration
+	mustPing bool
+}
+
+// An op is a command on its way to a leader.
+type op struct {
+	id      uint64
+	command *wire.Command
+	// The caller, unless the command is the door's own.
+	session *Session
+	call    uint64
+	waiter  *waiter // For a claim.
+	others  *int    // For a call that goes to every shard: how many have yet to answer.
+
+	sends    int
+	queued   bool // It is in unsent.
+	answered bool
+	sentAt   time.Duration
+}
+
+func (l *link) add(o *op) {
+	l.ops = append(l.ops, o)
+	o.id = l.finished + uint64(len(l.ops))
+	l.send(o)
+}
+
+func (l *link) send(o *op) {
+	if !o.queued && !o.answered {
+		o.queued = true
+		l.unsent = append(l.unsent, o)
+	}
+}
+
+func (l *link) find(id uint64) *op {
+	if i := id - l.finished - 1; i < uint64(len(l.ops)) {
+		return l.ops[i]
+	}
+	return nil
+}
+
+func (l *link) remove(o *op) {
+	o.answered = true
+	l.ops[o.id-l.finished-1] = nil
+	for len(l.ops) > 0 && l.ops[0] == nil {
+		l.ops = l.ops[1:]
+		l.finished++
+	}
+}
+
+func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silentAfter }
+
+// Report takes a report from a member that leads a shard, or did.
+func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
+	if int(r.GetShard()) >= len(d.links) {
+		return
+	}
+	d.now = now
+	l := d.links[r.GetShard()]
+	mine := r.GetDoor() == d.boot
+	// Outcomes are true whoever leads now.
+	for _, outcome := range r.GetOutcomes() {
+		if o := l.find(outcome.GetId()); mine && o != nil {
+			d.settle(l, o, outcome)
+		}
+	}
+	if r.GetTerm() < l.term {
+		return
+	}
+	if r.GetTerm() > l.term || l.silent(now) {
+		l.leader, l.term, l.mustPing = from, r.GetTerm(), true
+		for _, o := range l.ops {
+			if o != nil {
+				l.send(o)
+			}
+		}
+	}
+	l.heardAt, l.offers = now, r.GetOffers()
+	if mine {
+		l.reachableUntil = max(l.reachableUntil, time.Duration(r.GetEchoMs())*time.Millisecond+unreachableAfter)
+	}
+}
+
+func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
+	if o.waiter != nil {
+		d.settleClaim(l, o, outcome)
+		return
+	}
+	l.remove(o)
+	if o.others != nil {
+		if *o.others--; *o.others > 0 {
+			return
+		}
+	}
+	if o.session != nil {
+		d.answer(o.session, o.call, outcome)
+	}
+}
+
+// sweep resends what seems lost, and lets go of what nobody waits for.
+func (d *Door) sweep(l *link) {
+	for _, o := range l.ops {
+		if o == nil {
+			continue
+		}
+		age := d.now - o.sentAt
+		switch {
+		case o.answered:
+			if age > watchResentClaim {
+				l.remove(o)
+			}
+			continue
+		case o.waiter != nil:
+			if o.sends > 0 && (l.silent(d.now) || o.sends > 1) {
+				d.free(o)
+			}
+		case o.session != nil && o.session.closed && (o.sends > 0 || l.leader == 0):
+			l.remove(o)
+		}
+		if age >= slowestResend || (age >= firstResend && o.sends == 1) {
+			l.send(o)
+		}
+	}
+}
+
+func (d *Door) flush(l *link) {
+	if l.leader == 0 {
+		// The first report sends everything.
+		for _, o := range l.unsent {
+			o.queued = false
+		}
+		l.unsent = nil
+		return
+	}
+	for rest := l.unsent; len(rest) > 0 || l.mustPing || d.now-l.sentAt >= pingEvery; {
+		l.forwards++
+		l.sentAt, l.mustPing = d.now, false
+		f := &wire.Forward{
+			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(),
+			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
+		}
+		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
+			o := rest[0]
+			if o.queued = false; !o.answered {
+				o.sends++
+				o.sentAt = d.now
+				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)
+				bytes += o.command.SizeVT()
+			}
+		}
+		d.env.Forward(l.leader, f)
+	}
+	clear(l.unsent)
+	l.unsent = l.unsent[:0]
+}

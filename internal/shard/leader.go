@@ -1,0 +1,235 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/batcher"
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An entry takes this much from the batcher, and as many grants and expiries again. It applies in
+// about 10 ms, which is then the most that one table's burst adds to another's wait.
+var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
+
+// A declined poll is remembered for at least this long, in case its claim is still on the way.
+const declineMemory = 30 * time.Second
+
+// A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
+type leader struct {
+	*Shard
+	term         uint64
+	clock        leaseClock
+	rebalancedAt time.Duration
+
+	doors    []*doorLink
+	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
+	queue    batcher.Batcher[request]
+	claims   []request
+	declined declinedClaims
+
+	unproposed *proposal // Cut, but refused by the log so far.
+	proposed   []*proposal
+}
+
+type requestID struct{ door, id uint64 }
+
+// A request is a command and where its outcome goes. The leader's own commands have no link.
+type request struct {
+	requestID
+	link    *doorLink
+	command *wire.Command
+}
+
+type proposal struct {
+	entry    *wire.Entry
+	data     []byte
+	requests []request // One for each of the entry's commands.
+}
+
+func newLeader(s *Shard, term uint64) *leader {
+	l := &leader{
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), rebalancedAt: s.now,
+		pending: map[requestID]struct{}{},
+	}
+	for _, m := range s.cfg.Genesis.GetMembers() {
+		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - heartbeatEvery})
+	}
+	return l
+}
+
+func (l *leader) receive(from uint64, f *wire.Forward) {
+	link := l.accept(from, f)
+	if link == nil {
+		return
+	}
+	for i, cmd := range f.GetCommands() {
+		r := request{requestID{f.GetDoor(), f.GetIds()[i]}, link, cmd}
+		if _, resent := l.pending[r.requestID]; resent {
+			continue
+		}
+		l.pending[r.requestID] = struct{}{}
+		if claim := cmd.GetClaim(); claim != nil {
+			l.receiveClaim(r, claim)
+		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
+			l.throttledCalls++
+			l.answer(r, refusal)
+		} else {
+			l.declined.add(l.now, cmd.GetDecline())
+			l.queue.Add(l.tableOf(cmd), r, cmd.SizeVT())
+		}
+	}
+}
+
+func claimID(claim *wire.Claim) catalog.ClaimID {
+	return catalog.ClaimID{Session: claim.GetSession(), Call: claim.GetCall()}
+}
+
+// receiveClaim answers at once if an earlier leader, or a lost report, already served the claim.
+func (l *leader) receiveClaim(r request, claim *wire.Claim) {
+	if earlier := l.catalog.Granted(r.command.GetOwner(), claimID(claim)); earlier != nil {
+		l.answer(r, earlier)
+		return
+	}
+	l.claims = append(l.claims, r)
+}
+
+// tableOf returns the table whose turn a command waits for. Those with none share table 0.
+func (l *leader) tableOf(cmd *wire.Command) uint64 {
+	if token := cmd.Token(); token != nil {
+		return l.catalog.TableOfToken(token)
+	}
+	if t := l.catalog.Table(cmd.TableName()); t != nil {
+		return t.ID()
+	}
+	return cmd.GetCollected().GetTable()
+}
+
+// backlog returns how many entries the waiting commands would fill.
+func (l *leader) backlog() int {
+	size := l.queue.Size()
+	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes)
+}
+
+// propose is group commit. It has no timer: an entry leaves as soon as the one before it has
+// committed, with whatever gathered meanwhile.
+func (l *leader) propose() {
+	if l.unproposed == nil && l.replica.Uncommitted() == 0 {
+		l.unproposed = l.cut()
+	}
+	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {
+		l.proposed, l.unproposed = append(l.proposed, p), nil
+	}
+}
+
+// cut makes the next entry, or returns nil if there is nothing to log.
+func (l *leader) cut() *proposal {
+	requests := l.queue.Cut(make([]request, 0, min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items)), entryLimit)
+	for _, n := range l.dispatcher.TakeNarrows() {
+		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
+	}
+	requests = l.appendGrants(requests)
+	if len(requests) == 0 && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+		return nil
+	}
+	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
+	requests = l.appendExpiries(requests, entry.GetTimeMs())
+	entry.Commands = make([]*wire.Command, len(requests))
+	for i, r := range requests {
+		entry.Commands[i] = r.command
+	}
+	return &proposal{entry, encode(entry), requests}
+}
+
+// appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
+func (l *leader) appendGrants(requests []request) []request {
+	n := min(len(l.claims), entryLimit.Items)
+	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
+	for _, r := range l.claims[:n] {
+		claim := r.command.GetClaim()
+		if l.declined.has(claimID(claim)) {
+			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
+			continue
+		}
+		var grant *wire.Grant
+		if !throttled {
+			grant = l.dispatcher.Plan(claim)
+		}
+		if grant == nil {
+			l.answer(r, catalog.NoJob())
+			continue
+		}
+		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
+		requests = append(requests, r)
+	}
+	l.claims = slices.Delete(l.claims, 0, n)
+	return requests
+}
+
+// appendExpiries spares a lease with a command in the queue: waiting here never makes a result late.
+// Commands already cut come before the expiry in the log, and so beat it.
+func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
+	overdue := l.catalog.Overdue(timeMs)
+	if len(overdue) == 0 {
+		return requests
+	}
+	queued := map[uint64]bool{}
+	for r := range l.queue.All {
+		queued[r.command.Token().GetCounter()] = true
+	}
+	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
+	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {
+		op := &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}
+		requests = append(requests, request{command: &wire.Command{Op: op}})
+	}
+	return requests
+}
+
+// applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
+func (l *leader) applyNext() {
+	p := l.proposed[0]
+	l.proposed = slices.Delete(l.proposed, 0, 1)
+	for i, outcome := range l.apply(p.entry) {
+		l.answer(p.requests[i], outcome)
+	}
+	l.settle(p)
+}
+
+func (l *leader) settle(p *proposal) {
+	for _, cmd := range p.entry.GetCommands() {
+		if grant := cmd.GetGrant(); grant != nil {
+			l.dispatcher.Settle(grant)
+		}
+	}
+}
+
+func (l *leader) resign() {
+	for _, p := range l.proposed {
+		l.settle(p)
+	}
+	if l.unproposed != nil {
+		l.settle(l.unproposed)
+	}
+}
+
+// declinedClaims keeps two generations, and forgets the older as a whole.
+type declinedClaims struct {
+	newer, older map[catalog.ClaimID]bool
+	since        time.Duration
+}
+
+func (d *declinedClaims) add(now time.Duration, req *tampv1.DeclineRequest) {
+	if req == nil {
+		return
+	}
+	if d.newer == nil || now-d.since > declineMemory || len(d.newer) > 1<<20 {
+		d.newer, d.older, d.since = map[catalog.ClaimID]bool{}, d.newer, now
+	}
+	for _, call := range req.GetPolls() {
+		d.newer[catalog.ClaimID{Session: req.GetSession(), Call: call}] = true
+	}
+}
+
+func (d *declinedClaims) has(claim catalog.ClaimID) bool { return d.newer[claim] || d.older[claim] }

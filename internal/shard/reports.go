@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	heartbeatEvery = 50 * time.Millisecond
+	// A report ends once it has this many bytes of outcomes.
+	maxReportBytes = 1 << 20
+)
+
+// A doorLink is the leader's end of its exchange with one member's door.
+type doorLink struct {
+	member uint64
+	// From the door's latest Forward.
+	door, number uint64
+	echoMs       int64
+
+	outcomes   []*wire.Outcome
+	offered    []*wire.Offer
+	reportedAt time.Duration
+}
+
+// accept returns the link of a Forward that is in order, or nil.
+func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
+	i := slices.IndexFunc(l.doors, func(link *doorLink) bool { return link.member == from })
+	if i < 0 || len(f.GetIds()) != len(f.GetCommands()) {
+		return nil
+	}
+	link := l.doors[i]
+	if f.GetDoor() != link.door {
+		link.door, link.outcomes = f.GetDoor(), nil
+		link.reportedAt = l.now - heartbeatEvery // The door is not ready until it hears its echo.
+	} else if f.GetNumber() <= link.number {
+		return nil
+	}
+	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
+	return link
+}
+
+func (l *leader) answer(r request, outcome *wire.Outcome) {
+	if r.link == nil {
+		return
+	}
+	delete(l.pending, r.requestID)
+	if r.door == r.link.door {
+		outcome.Id = r.id
+		r.link.outcomes = append(r.link.outcomes, outcome)
+	}
+}
+
+func (l *leader) hasNews() bool {
+	return slices.ContainsFunc(l.doors, func(link *doorLink) bool { return len(link.outcomes) > 0 })
+}
+
+// report tells each door its outcomes and the work on offer. It reports whether the search for
+// work should go on.
+func (l *leader) report() (more bool) {
+	var offers []*wire.Offer
+	if l.dispatcher.Throttle(l.backlog()) == "" {
+		offers, more = l.dispatcher.Offers()
+	}
+	for _, link := range l.doors {
+		if len(link.outcomes) == 0 && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
+			continue
+		}
+		link.offered, link.reportedAt = offers, l.now
+		for first := true; first || len(link.outcomes) > 0; first = false {
+			l.env.Report(link.member, &wire.Report{
+				Shard: l.cfg.Shard, Term: l.term, Door: link.door, EchoMs: link.echoMs,
+				Outcomes: link.takeOutcomes(), Offers: offers,
+			})
+		}
+	}
+	return more
+}
+
+func hasNewFormat(offers, before []*wire.Offer) bool {
+	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool {
+		return !slices.ContainsFunc(before, func(old *wire.Offer) bool { return old.GetFormat() == offer.GetFormat() })
+	})
+}
+
+func (link *doorLink) takeOutcomes() []*wire.Outcome {
+	n := 0
+	for bytes := 0; n < len(link.outcomes) && bytes < maxReportBytes; n++ {
+		bytes += link.outcomes[n].RoughSize()
+	}
+	taken := link.outcomes[:n:n]
+	link.outcomes = link.outcomes[n:]
+	return taken
+}

@@ -1,0 +1,41 @@
+package wire
+
+import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+
+// Token returns the token that a command acts on, or nil.
+func (x *Command) Token() *tampv1.Token {
+	switch op := x.GetOp().(type) {
+	case *Command_Commit:
+		return op.Commit.GetToken()
+	case *Command_Renew:
+		return op.Renew.GetToken()
+	case *Command_Release:
+		return op.Release.GetToken()
+	}
+	return nil
+}
+
+// TableName returns the table that a command names, or "".
+func (x *Command) TableName() string {
+	switch op := x.GetOp().(type) {
+	case *Command_BeginIngest:
+		return op.BeginIngest.GetTable()
+	case *Command_Pin:
+		return op.Pin.GetTable()
+	case *Command_CreateTable:
+		return op.CreateTable.GetSpec().GetName()
+	case *Command_AlterTable:
+		return op.AlterTable.GetTable()
+	case *Command_DropTable:
+		return op.DropTable.GetTable()
+	case *Command_CancelJob:
+		return op.CancelJob.GetTable()
+	}
+	return ""
+}
+
+// RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.
+func (x *Outcome) RoughSize() int {
+	return 256 + len(x.GetPackedInputs()) + len(x.GetVerdict().GetReason()) +
+		len(x.GetLease().GetTable().GetFormatOptions()) + len(x.GetTable().GetSpec().GetFormatOptions())
+}
