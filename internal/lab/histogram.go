@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Latency sums up some durations, in milliseconds. It is all zero if there were none.
-type Latency struct {
+// A latency sums up some durations, in milliseconds. It is all zero if there were none.
+type latency struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
 	Max float64 `json:"max"`
@@ -50,8 +50,8 @@ func (h *histogram) quantile(q float64) time.Duration {
 	return most
 }
 
-func (h *histogram) latency() Latency {
-	return Latency{P50: millis(h.quantile(0.5)), P99: millis(h.quantile(0.99)), Max: millis(time.Duration(h.most.Load()))}
+func (h *histogram) latency() latency {
+	return latency{P50: millis(h.quantile(0.5)), P99: millis(h.quantile(0.99)), Max: millis(time.Duration(h.most.Load()))}
 }
 
 // raise sets most to the larger of itself and x.

@@ -110,7 +110,7 @@ func choose() ([]*system, error) {
 	const postgres = "-peer postgres -pg-set wal_init_zero=off -batch -pg-claim direct -pg-version append "
 	all := []*system{
 		peer("postgres", postgres+"-lanes 8 -jobs 160000", "-pg-bin", *pgBin),
-		peer("postgres-chained", postgres+"-chain -lanes 12 -jobs 160000", "-pg-bin", *pgBin),
+		peer("postgres-chained", postgres+"-chain -lanes 16 -jobs 160000", "-pg-bin", *pgBin),
 		peer("etcd", "-peer etcd -batch -jobs 35000", "-etcd-bin", *etcdBin),
 		tamp("tamp-commit", "commit"),
 		tamp("tamp-cycle", "cycle"),

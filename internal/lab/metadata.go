@@ -1,0 +1,189 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// The shape of a file that exists only as metadata.
+const (
+	keyBytes  = 16
+	fileRows  = 10_000
+	fileBytes = 1 << 20
+	// The default policy leaves a run of this size alone.
+	fullFileBytes = 1 << 30
+)
+
+// preloadRuns is the most runs that one untimed ingest carries.
+const preloadRuns = 1000
+
+// madeUpRun keeps one run's messages together, so that making it costs the lab one allocation, not six.
+type madeUpRun struct {
+	run    tampv1.Run
+	file   tampv1.File
+	files  [1]*tampv1.File
+	digest uint64
+	keys   [2 * keyBytes]byte
+}
+
+// makeUpRuns returns runs of one file each, whose keys overlap, for a lease. Their cells are left to the caller.
+func (b *bench) makeUpRuns(lease *client.Lease, n int) []*tampv1.Run {
+	runs, block := make([]*tampv1.Run, n), make([]madeUpRun, n)
+	hash := mix(b.seed, lease.GetToken().GetCounter())
+	for i := range block {
+		m := &block[i]
+		for at := 0; at < len(m.keys); at += 8 {
+			hash = mix(hash)
+			binary.BigEndian.PutUint64(m.keys[at:], hash)
+		}
+		m.keys[0] &^= 0x80
+		m.keys[keyBytes] |= 0x80
+		m.digest = mix(hash, 1)
+		m.file.Path, m.file.Bytes, m.file.Rows, m.file.Digest = lease.Path(strconv.Itoa(i)), fileBytes, fileRows, &m.digest
+		m.file.MinKey, m.file.MaxKey = m.keys[:keyBytes], m.keys[keyBytes:]
+		m.files[0], m.run.Files, runs[i] = &m.file, m.files[:], &m.run
+	}
+	return runs
+}
+
+// ingestMetadata takes a lease and commits n made-up runs, once place has given each its cell.
+func (b *bench) ingestMetadata(ctx context.Context, c *client.Client, t *table, n int, place func(runs []*tampv1.Run)) error {
+	ingest, err := c.BeginIngest(ctx, t.name)
+	if err != nil {
+		return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
+	}
+	runs := b.makeUpRuns(ingest.Lease, n)
+	place(runs)
+	return b.commitIngest(ctx, t, ingest, runs)
+}
+
+func (b *bench) commitIngest(ctx context.Context, t *table, ingest *client.Ingest, runs []*tampv1.Run) error {
+	version, err := ingest.Commit(ctx, runs...)
+	if err != nil {
+		return fmt.Errorf("commit an ingest into %s: %w", t.name, err)
+	}
+	t.add(contentsOf(runs))
+	raise(&t.version, int64(version))
+	b.tally.ingested(runs)
+	return nil
+}
+
+// feedMetadata ingests the runs that make the ith job possible.
+func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
+	t := b.tableOf(i)
+	var window int64
+	switch hash := mix(b.seed, uint64(i), 1); {
+	case b.overwrites():
+		window = int64(hash % uint64(t.cells.Load()))
+	case b.cells > 0:
+		window = int64(hash % uint64(b.cells))
+		raise(&t.cells, window+1)
+	default:
+		window = t.cells.Add(1) - 1
+	}
+	return b.inIngests(due, func(_, n int, due time.Time) error {
+		return b.ingestMetadata(ctx, b.cluster.client(i), t, n, func(runs []*tampv1.Run) {
+			for _, run := range runs {
+				run.Window = window
+			}
+			stamp(runs[n-1], due)
+		})
+	})
+}
+
+// inIngests splits a job's runs into ingests, and sends one after another. If the first is late, so are the rest.
+func (b *bench) inIngests(due time.Time, send func(first, n int, due time.Time) error) error {
+	late := time.Since(due)
+	for first := 0; first < b.runsPerJob(); first += b.runsPerIngest {
+		if err := send(first, min(b.runsPerIngest, b.runsPerJob()-first), due); err != nil {
+			return err
+		}
+		b.tally.ingest.add(time.Since(due))
+		due = time.Now().Add(-late)
+	}
+	return nil
+}
+
+// preload gives each table new cells, in a few large ingests. A cell gets some full runs, and then some small ones.
+func (b *bench) preload(ctx context.Context, tables []*table, cells func(*table) int, small, full int) error {
+	type batch struct {
+		table *table
+		first int64
+		cells int
+	}
+	perCell := small + full
+	perBatch := max(preloadRuns/perCell, 1)
+	var batches []batch
+	for _, t := range tables {
+		for left := cells(t); left > 0; left -= perBatch {
+			n := min(left, perBatch)
+			batches = append(batches, batch{t, t.cells.Add(int64(n)) - int64(n), n})
+		}
+	}
+	return parallel(ctx, 64, len(batches), func(ctx context.Context, i int) error {
+		batch, now := batches[i], time.Now()
+		return b.ingestMetadata(ctx, b.cluster.client(i), batch.table, batch.cells*perCell, func(runs []*tampv1.Run) {
+			for i, run := range runs {
+				run.Window = batch.first + int64(i/perCell)
+				if i%perCell < full {
+					run.Files[0].Bytes = fullFileBytes
+				} else if i%perCell == b.fanIn-1 && full == 0 {
+					stamp(run, now)
+				}
+			}
+		})
+	})
+}
+
+// stamp writes into a run when its ingest was due. The grant then tells any worker how long the job waited.
+func stamp(run *tampv1.Run, due time.Time) {
+	run.Files[0].Blob = binary.BigEndian.AppendUint64(nil, uint64(due.UnixNano()))
+}
+
+// latestStamp is 0 for a job that only merges the outputs of others.
+func latestStamp(runs []*tampv1.Run) (unixNanos int64) {
+	for _, run := range runs {
+		if blob := run.GetFiles()[0].GetBlob(); len(blob) == 8 {
+			unixNanos = max(unixNanos, int64(binary.BigEndian.Uint64(blob)))
+		}
+	}
+	return unixNanos
+}
+
+// mergeMetadata returns one file that holds all the inputs' rows. With overwrite it holds only those
+// of the newest file, as if every run had the same keys.
+func mergeMetadata(job *tampv1.Job, path string, overwrite bool) worker.Result {
+	first := job.GetInputs()[0].GetFiles()[0]
+	out := &tampv1.File{Path: path, MinKey: first.GetMinKey(), MaxKey: first.GetMaxKey(), Digest: new(uint64)}
+	result := worker.Result{Files: []*tampv1.File{out}}
+	if overwrite {
+		result.Drops = &tampv1.Drops{}
+	}
+	for _, run := range job.GetInputs() {
+		for _, in := range run.GetFiles() {
+			if overwrite {
+				result.Drops.Overwritten += out.Rows
+				result.Drops.Digest += *out.Digest
+				out.Bytes, out.Rows, *out.Digest = 0, 0, 0
+			}
+			out.Bytes += in.GetBytes()
+			out.Rows += in.GetRows()
+			*out.Digest += in.GetDigest()
+			if bytes.Compare(in.GetMinKey(), out.MinKey) < 0 {
+				out.MinKey = in.GetMinKey()
+			}
+			if bytes.Compare(in.GetMaxKey(), out.MaxKey) > 0 {
+				out.MaxKey = in.GetMaxKey()
+			}
+		}
+	}
+	return result
+}

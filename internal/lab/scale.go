@@ -1,0 +1,227 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A cell that is listed before the run has this many runs of one file. All but the newest are full.
+	residentRuns = 10
+	// recoveryTimeout fails a run whose nodes do not come back.
+	recoveryTimeout = 10 * time.Minute
+	// The load runs this long before a replica is emptied, and at least as long again.
+	catchUpWarmUp = 2 * time.Second
+	wholeListings = 3
+)
+
+var list = scenario{
+	name:  "list",
+	about: "Listings of single cells of one large table while jobs change it, and then of all of it.",
+	defaults: func(c *config) {
+		c.tables, c.files, c.rate, c.listCells = 1, 2_000_000, 500, 1
+	},
+	flags: func(c *config, f *flag.FlagSet) { f.IntVar(&c.files, "files", c.files, "live files in all") },
+	check: needsFiles,
+	run:   runList,
+}
+
+var scale = scenario{
+	name:  "scale",
+	about: "The design tier: a steady live set under load, then an empty replica, then a cold restart.",
+	defaults: func(c *config) {
+		c.tables, c.files, c.bigFiles, c.slots, c.rate, c.listings = 100_000, 20_000_000, 2_000_000, 20_000, 20_000, 10_000
+		c.duration, c.listCells, c.writers = 10*time.Minute, 1, 4000
+	},
+	flags: func(c *config, f *flag.FlagSet) {
+		f.IntVar(&c.files, "files", c.files, "live files in all")
+		f.IntVar(&c.bigFiles, "big-files", c.bigFiles, "those of them in the first table, which is also the hottest")
+		f.Float64Var(&c.scale, "scale", 1, "multiplies the tables, files, slots, rate and listings")
+	},
+	check: needsFiles,
+	run:   runScale,
+}
+
+func needsFiles(c *config) error {
+	if c.files-c.bigFiles < (c.tables-1)*residentRuns || c.files < residentRuns {
+		return fmt.Errorf("%d files are too few for %d tables; give each at least %d", c.files, c.tables, residentRuns)
+	}
+	return nil
+}
+
+type listReport struct {
+	WholeTableFiles     uint64    `json:"whole_table_files"`
+	WholeTableFilesPerS []float64 `json:"whole_table_files_per_s"`
+}
+
+type scaleReport struct {
+	LiveFiles    uint64  `json:"live_files"`
+	BytesPerFile float64 `json:"bytes_per_file"`
+	LiveHeapMiB  uint64  `json:"live_heap_mib"`
+	// These need a cluster of the lab's own.
+	CatchUpS       float64 `json:"catch_up_s,omitempty"`
+	CatchUpStallMs float64 `json:"catch_up_stall_ms,omitempty"`
+	ColdRestartS   float64 `json:"cold_restart_s,omitempty"`
+}
+
+// fillTables lists the live set, and starts the tally afresh.
+func (b *bench) fillTables(ctx context.Context) error {
+	b.sayf("listing %d files", b.files)
+	cells, sharers := b.files/residentRuns, len(b.tables)
+	bigCells := 0
+	if b.bigFiles > 0 && sharers > 1 {
+		bigCells = max(b.bigFiles/residentRuns, 1)
+		cells, sharers = cells-bigCells, sharers-1
+	}
+	err := b.preload(ctx, b.tables, func(t *table) int {
+		if t.index == 0 && bigCells > 0 {
+			return bigCells
+		}
+		return max((cells+t.index%sharers)/sharers, 1)
+	}, 1, residentRuns-1)
+	b.tally = newTally()
+	return err
+}
+
+func runList(ctx context.Context, b *bench) error {
+	if err := b.fillTables(ctx); err != nil {
+		return err
+	}
+	if err := b.measure(ctx, load{feed: b.feedMetadata}); err != nil {
+		return err
+	}
+	t := b.tables[0]
+	r := &listReport{WholeTableFiles: t.files.Load()}
+	b.report.listReport = r
+	for i := range wholeListings {
+		began := time.Now()
+		if err := t.check(ctx, b.cluster.client(i)); err != nil {
+			return fmt.Errorf("list all of %s: %w", t.name, err)
+		}
+		r.WholeTableFilesPerS = append(r.WholeTableFilesPerS, ratio(r.WholeTableFiles, time.Since(began).Seconds()))
+	}
+	return nil
+}
+
+func runScale(ctx context.Context, b *bench) error {
+	if err := b.fillTables(ctx); err != nil {
+		return err
+	}
+	loaded, err := b.cluster.collectedStatuses(ctx)
+	if err != nil {
+		return err
+	}
+	r := &scaleReport{LiveFiles: total(loaded, liveFiles)}
+	b.report.scaleReport = r
+	// The whole heap counts, with the tables and the log's tail.
+	for _, status := range loaded {
+		r.BytesPerFile = max(r.BytesPerFile, ratio(liveHeap(status), ofNode(status, liveFiles)))
+	}
+	if err := b.measure(ctx, load{feed: b.feedMetadata}); err != nil {
+		return err
+	}
+	if loaded, err = b.cluster.collectedStatuses(ctx); err != nil {
+		return err
+	}
+	if r.LiveHeapMiB = most(loaded, liveHeap) >> 20; b.cluster.local == nil {
+		return nil
+	}
+	if b.cluster.genesis.GetReplicas() > 1 {
+		if err := b.catchUp(ctx, r); err != nil {
+			return fmt.Errorf("empty a replica under load: %w", err)
+		}
+	}
+	if err := b.coldRestart(ctx, r); err != nil {
+		return fmt.Errorf("restart every node: %w", err)
+	}
+	return nil
+}
+
+// collectedStatuses first makes each node collect its garbage, so that its live heap is current.
+func (c *cluster) collectedStatuses(ctx context.Context) (statuses, error) {
+	err := parallel(ctx, len(c.addresses), len(c.addresses), func(ctx context.Context, node int) error {
+		_, err := fetchProfile(ctx, c.addresses[node], "heap?gc=1")
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.statuses(ctx)
+}
+
+// catchUp replaces a follower's disk under the same load, in a timed part of its own.
+func (b *bench) catchUp(ctx context.Context, r *scaleReport) error {
+	b.tally, b.jobs, b.duration = newTally(), 0, 2*catchUpWarmUp
+	b.tally.keeping.Store(true)
+	_, err := b.drive(ctx, load{feed: b.feedMetadata, during: func(ctx context.Context) error {
+		sleep(ctx, catchUpWarmUp)
+		node, err := b.cluster.find(ctx, victimFollower)
+		if err != nil {
+			return err
+		}
+		b.sayf("n%d loses its disk", node+1)
+		var began time.Time
+		err = b.cluster.fault(ctx, faultKill, node, func() error {
+			defer func() { began = time.Now() }()
+			return os.RemoveAll(b.cluster.local.Nodes[node].DataDir)
+		})
+		if err == nil {
+			err = b.cluster.awaitCaughtUp(ctx, node)
+		}
+		r.CatchUpS = round(time.Since(began).Seconds())
+		return err
+	}})
+	stall, _ := longestStall(b.tally.kept)
+	r.CatchUpStallMs = millis(stall)
+	return err
+}
+
+// awaitCaughtUp returns once each replica on a node takes part, and has applied what any had a moment before.
+func (c *cluster) awaitCaughtUp(ctx context.Context, node int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("n%d did not catch up in %v", node+1, recoveryTimeout))
+	defer cancel()
+	var targets map[uint32]uint64
+	return await(ctx, func() (bool, error) {
+		all, err := c.statuses(ctx)
+		replicas := all[node].GetShards()
+		behind := len(replicas) == 0 || targets == nil || slices.ContainsFunc(replicas, func(s *tampv1.ShardStatus) bool {
+			return s.GetState() <= tampv1.ReplicaState_REPLICA_STATE_RECOVERING || s.GetAppliedIndex() < targets[s.GetShard()]
+		})
+		targets = map[uint32]uint64{}
+		for _, status := range all {
+			for _, s := range status.GetShards() {
+				targets[s.GetShard()] = max(targets[s.GetShard()], s.GetAppliedIndex())
+			}
+		}
+		return !behind, err
+	})
+}
+
+// coldRestart kills every node, and times from their launch until an ingest into the largest table has committed.
+func (b *bench) coldRestart(ctx context.Context, r *scaleReport) error {
+	b.sayf("killing and restarting every node")
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, errors.New("nothing committed"))
+	defer cancel()
+	b.cluster.faulting.Store(true)
+	defer b.cluster.faulting.Store(false)
+	nodes := b.cluster.local.Nodes
+	for _, node := range nodes {
+		node.Kill()
+	}
+	began := time.Now()
+	if err := parallel(ctx, len(nodes), len(nodes), func(ctx context.Context, i int) error { return nodes[i].Start(ctx) }); err != nil {
+		return err
+	}
+	if err := b.preload(ctx, b.tables[:1], func(*table) int { return 1 }, 1, 0); err != nil {
+		return err
+	}
+	r.ColdRestartS = round(time.Since(began).Seconds())
+	return b.cluster.local.WaitReady(ctx)
+}

@@ -1,0 +1,158 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A table is the ledger of one table: what it must hold, given all that was acknowledged.
+type table struct {
+	index int
+	name  string
+	// cells counts the windows in use, which are numbered from 0.
+	cells   atomic.Int64
+	version atomic.Int64
+
+	files, rows, digest atomic.Uint64
+}
+
+// contents are sums, modulo 2^64, over some files.
+type contents struct{ Files, Rows, Digest uint64 }
+
+// weigh makes a digest depend on its cell, so that a run in the wrong cell changes the table's sum.
+func weigh(digest uint64, window int64) uint64 { return digest * uint64(2*window+1) }
+
+func contentsOf(runs []*tampv1.Run) (c contents) {
+	for _, run := range runs {
+		for _, file := range run.GetFiles() {
+			c.add(contents{1, file.GetRows(), weigh(file.GetDigest(), run.GetWindow())})
+		}
+	}
+	return c
+}
+
+func (c *contents) add(more contents) {
+	c.Files += more.Files
+	c.Rows += more.Rows
+	c.Digest += more.Digest
+}
+
+func (t *table) add(c contents) {
+	t.files.Add(c.Files)
+	t.rows.Add(c.Rows)
+	t.digest.Add(c.Digest)
+}
+
+func (t *table) remove(c contents) { t.add(contents{-c.Files, -c.Rows, -c.Digest}) }
+
+func (t *table) contents() contents { return contents{t.files.Load(), t.rows.Load(), t.digest.Load()} }
+
+func (b *bench) newTable(index int) *table {
+	return &table{index: index, name: b.name + "-" + strconv.Itoa(index)}
+}
+
+// tableIndex undoes newTable's naming.
+func tableIndex(name string) (int, error) {
+	return strconv.Atoi(name[strings.LastIndexByte(name, '-')+1:])
+}
+
+func (b *bench) table(index int) *table {
+	if index < len(b.tables) {
+		return b.tables[index]
+	}
+	return b.extra[index-len(b.tables)]
+}
+
+// tableOf returns the table of the ith job.
+func (b *bench) tableOf(i int) *table { return b.pick(mix(b.seed, uint64(i))) }
+
+func (b *bench) pick(hash uint64) *table {
+	i, _ := slices.BinarySearch(b.shares, fraction(hash)*b.shares[len(b.shares)-1])
+	return b.tables[i]
+}
+
+func (b *bench) createTables(ctx context.Context) error {
+	total := 0.0
+	for i := range b.config.tables {
+		total += math.Pow(float64(i+1), -b.zipf)
+		b.tables, b.shares = append(b.tables, b.newTable(i)), append(b.shares, total)
+	}
+	b.sayf("creating %d tables named %s-N", len(b.tables), b.name)
+	return parallel(ctx, 256, len(b.tables), func(ctx context.Context, i int) error {
+		return b.createTable(ctx, b.tables[i], b.name)
+	})
+}
+
+func (b *bench) createTable(ctx context.Context, t *table, format string) error {
+	// Files that are listed before any worker polls are a backlog that must not be refused.
+	policy := &tampv1.Policy{FanIn: uint32(b.fanIn)}
+	if b.scenario.preloads {
+		policy.MaxBacklogRuns = math.MaxInt32
+	}
+	made, err := b.cluster.client(t.index).CreateTable(ctx, &tampv1.TableSpec{Name: t.name, Format: format, Policy: policy})
+	if err != nil {
+		return fmt.Errorf("create %s: %w", t.name, err)
+	}
+	if made.GetFiles() > 0 {
+		return fmt.Errorf("%s already has files; give another --name", t.name)
+	}
+	return nil
+}
+
+// checkTables lists every table through every node, and compares it with the ledger.
+func (b *bench) checkTables(ctx context.Context) error {
+	b.sayf("checking every table through each of %d nodes", len(b.cluster.addresses))
+	all := slices.Concat(b.tables, b.extra)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return parallel(ctx, len(b.cluster.addresses), len(b.cluster.addresses), func(ctx context.Context, node int) error {
+		address := b.cluster.addresses[node]
+		c, err := client.New(client.Config{Addresses: []string{address}})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return parallel(ctx, 16, len(all), func(ctx context.Context, i int) error {
+			if err := all[i].check(ctx, c); err != nil {
+				return fmt.Errorf("check %s through %s: %w", all[i].name, address, err)
+			}
+			return nil
+		})
+	})
+}
+
+func (t *table) check(ctx context.Context, c *client.Client) error {
+	var info *tampv1.Table
+	var listed contents
+	err := c.ListParts(ctx, &tampv1.ListFilesRequest{Table: t.name}, func(part *tampv1.Listing) error {
+		if info == nil {
+			info = part.GetTable()
+		}
+		listed.add(contentsOf(part.GetRuns()))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.compare(info, listed)
+}
+
+func (t *table) compare(info *tampv1.Table, listed contents) error {
+	switch want := t.contents(); {
+	case listed != want:
+		return fmt.Errorf("it lists %+v, but what was acknowledged adds up to %+v", listed, want)
+	case info.GetFiles() != want.Files || info.GetRows() != want.Rows:
+		return fmt.Errorf("it counts %d files and %d rows, but lists %+v", info.GetFiles(), info.GetRows(), listed)
+	case info.GetJobs() != 0:
+		return fmt.Errorf("it still has %d jobs", info.GetJobs())
+	}
+	return nil
+}
