@@ -43,6 +43,9 @@ func newCSVReader(data []byte, separator rune) *csv.Reader {
 func blank(cells ...string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
 
 func readCSV(data []byte, keyNames []string, add func([]field) error) error {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && !bytes.HasPrefix(data[i:], []byte("\r\n")) {
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n")) // Excel's "CSV (Macintosh)".
+	}
 	offset, separator, found := findHeading(data, keyNames)
 	if !found {
 		first, _, _ := bytes.Cut(bytes.TrimSpace(data), []byte("\n"))
@@ -64,8 +67,10 @@ func readCSV(data []byte, keyNames []string, add func([]field) error) error {
 		case err != nil:
 			return err
 		case heading == nil:
-			heading = cells
-		case blank(cells...), slices.Equal(cells, heading): // Joined files repeat their heading.
+			// A heading such as "key, value" shows that the space belongs to the separator.
+			padded := len(cells) > 1 && !slices.ContainsFunc(cells[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
+			heading, reader.TrimLeadingSpace = cells, padded && separator != '\t'
+		case blank(cells...):
 		default:
 			record, err := csvRecord(heading, cells)
 			if err == nil {
@@ -83,6 +88,9 @@ func readCSV(data []byte, keyNames []string, add func([]field) error) error {
 func csvRecord(heading, cells []string) ([]field, error) {
 	if len(cells) < len(heading) && !blank(heading[len(cells):]...) {
 		return nil, fmt.Errorf("the row has %d of the heading's %d cells; complete or remove it", len(cells), len(heading))
+	}
+	if slices.EqualFunc(cells, heading, sameName) {
+		return nil, errors.New("the heading is repeated; remove it, or give each file to put by itself")
 	}
 	var record []field
 	for i, cell := range cells {

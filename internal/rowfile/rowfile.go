@@ -140,7 +140,7 @@ func fillStandard(row *Row, record []field) error {
 		case name == "partition":
 			row.Partition = string(content)
 		case name == "window":
-			if row.Window, err = strconv.ParseInt(word, 10, 64); err != nil {
+			if row.Window, err = strconv.ParseInt(strings.TrimSuffix(word, ".0"), 10, 64); err != nil {
 				return fmt.Errorf("the window is %q, and must be a whole number such as Unix seconds", f.text)
 			}
 		case word == "true" || word == "yes" || word == "1":
