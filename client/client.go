@@ -30,7 +30,7 @@ import (
 
 const (
 	// maxAnswerBytes bounds one message from a node. A listing's runs and a job's inputs come whole.
-	maxAnswerBytes = 256 << 20
+	maxAnswerBytes = 128 << 20
 	// A fixed flow-control window spares the pings with which gRPC would size it, one for each round trip.
 	windowBytes = 4 << 20
 )

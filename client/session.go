@@ -15,7 +15,7 @@ const (
 	// A frame takes no more calls once it has this much.
 	frameBytes = 512 << 10
 	// maxDeclined is how many polls one decline names.
-	maxDeclined = 256
+	maxDeclined = 10_000
 
 	// A call that a talking node has not answered is sent again after this long, then after twice as long, and so on.
 	resendAfter    = time.Second
@@ -180,7 +180,7 @@ func (s *session) take(st *stream) (frame []sending) {
 	for _, c := range oversized {
 		c.answered(&tampv1.Answer{Refusal: &tampv1.Refusal{
 			Code:   tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
-			Reason: fmt.Sprintf("the call has %d bytes and the limit is %d; commit fewer files at once", c.request.SizeVT(), maxCallBytes),
+			Reason: fmt.Sprintf("the call has %d bytes, which no node accepts; commit fewer files at once", c.request.SizeVT()),
 		}})
 	}
 	return frame

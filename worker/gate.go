@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	firstStorePause = 100 * time.Millisecond
-	maxStorePause   = 4 * time.Second
+	firstPause = 100 * time.Millisecond
+	maxPause   = 4 * time.Second
 )
 
-// A gate holds a worker's slots back while the store is down. It lets one through after each pause to try
-// a job, so an outage costs one attempt a pause however many slots there are. One success opens it.
+// A gate holds a worker's slots back while the store is down, or the worker itself seems broken. It lets one
+// through after each pause, so trouble costs one attempt a pause however many slots there are. A success opens it.
 type gate struct {
 	shut atomic.Bool
 
@@ -31,7 +31,7 @@ func (g *gate) close() bool {
 	if g.shut.Swap(true) {
 		return false
 	}
-	g.pause, g.turn, g.opened = firstStorePause, time.Now().Add(firstStorePause), make(chan struct{})
+	g.pause, g.turn, g.opened = firstPause, time.Now().Add(firstPause), make(chan struct{})
 	return true
 }
 
@@ -55,7 +55,7 @@ func (g *gate) wait(ctx context.Context) {
 		g.mu.Lock()
 		left, opened := time.Until(g.turn), g.opened
 		if left <= 0 {
-			g.pause = min(2*g.pause, maxStorePause)
+			g.pause = min(2*g.pause, maxPause)
 			g.turn = time.Now().Add(g.pause/2 + rand.N(g.pause/2))
 		}
 		g.mu.Unlock()

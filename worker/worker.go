@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
@@ -28,6 +29,9 @@ const (
 	mergerGrace = 2 * time.Second
 	// After that, verdicts and releases get this long.
 	verdictGrace = 5 * time.Second
+	// A worker that fails this often in a row holds back. With a full disk or a broken merger it would
+	// otherwise be the fastest in the fleet, and spend the attempts of every job.
+	failuresInARow = 20
 )
 
 // Config describes a worker. Only Mergers is required.
@@ -53,6 +57,8 @@ type Config struct {
 type worker struct {
 	Config
 	gate gate
+	// failures counts failed merges since the last one that worked.
+	failures atomic.Int64
 }
 
 // Run takes and runs jobs until ctx ends. Then it declines its polls, hands running jobs back, waits a few
@@ -108,8 +114,9 @@ func (w *worker) serve(ctx context.Context, slot *client.Slot) error {
 			lease, err = slot.Next(ctx)
 			continue
 		}
+		w.failures.Store(0)
 		if w.gate.open() {
-			w.Logger.Info("the object store serves again")
+			w.Logger.Info("a merge worked; no longer holding back")
 		}
 		commit := &tampv1.CommitRequest{Drops: result.Drops}
 		if len(result.Files) > 0 {
@@ -158,6 +165,8 @@ func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
 	} else {
 		if bad, ok := errors.AsType[*BadInputError](err); ok {
 			release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.Path
+		} else if w.failures.Add(1) >= failuresInARow && w.gate.close() {
+			w.Logger.Warn("holding back until a merge works", "failures", failuresInARow)
 		}
 		w.warn("attempt failed", lease, err)
 	}

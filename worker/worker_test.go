@@ -77,6 +77,8 @@ type rig struct {
 	*scripted.Cluster
 	stop context.CancelFunc
 	wait func() error
+	// unread holds the calls of a frame that calls has only begun.
+	unread *[]scripted.Frame
 }
 
 // script runs a worker on a fake clock, against one scripted node.
@@ -96,7 +98,7 @@ func script(t *testing.T, slots int, s worker.Store, merge worker.MergerFunc, te
 			stop()
 			_ = wait()
 		}()
-		test(t, rig{cluster, stop, wait})
+		test(t, rig{cluster, stop, wait, new([]scripted.Frame)})
 	})
 }
 
@@ -105,14 +107,17 @@ func (r rig) calls(t *testing.T, n int) map[string][]scripted.Frame {
 	t.Helper()
 	kinds := map[string][]scripted.Frame{}
 	for n > 0 {
-		frame, ok := r.Within(time.Minute)
-		if !ok {
-			t.Fatalf("%d calls did not come", n)
+		if len(*r.unread) == 0 {
+			frame, ok := r.Within(time.Minute)
+			if !ok {
+				t.Fatalf("%d calls did not come", n)
+			}
+			*r.unread = split(frame)
 		}
-		for _, one := range split(frame) {
-			kinds[one.Kinds()] = append(kinds[one.Kinds()], one)
-			n--
-		}
+		one := (*r.unread)[0]
+		*r.unread = (*r.unread)[1:]
+		kinds[one.Kinds()] = append(kinds[one.Kinds()], one)
+		n--
 	}
 	return kinds
 }
@@ -275,6 +280,23 @@ func TestStoreOutageCausesNoRetryStormAndEndsByItself(t *testing.T) {
 		since := time.Now()
 		if calls := r.calls(t, slots+1); len(calls["poll"]) != slots || time.Since(since) != 0 {
 			t.Fatalf("%d slots polled within %v of a success, want all at once", len(calls["poll"]), time.Since(since))
+		}
+	})
+}
+
+func TestBrokenWorkerHoldsBack(t *testing.T) {
+	script(t, 1, nil, func(context.Context, *worker.Task) (worker.Result, error) {
+		return worker.Result{}, errors.New("no space left on device")
+	}, func(t *testing.T, r rig) {
+		since := time.Now()
+		poll := r.Expect("poll")
+		for range 40 {
+			poll.Answer(scripted.Grant(1))
+			r.calls(t, 1)["release"][0].Answer(scripted.Verdict(late))
+			poll = r.calls(t, 1)["poll"][0]
+		}
+		if took := time.Since(since); took < 30*time.Second {
+			t.Fatalf("it failed 40 jobs in %v", took)
 		}
 	})
 }

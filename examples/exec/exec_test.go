@@ -1,0 +1,162 @@
+//go:build interop
+
+// Package exec_test runs merge_lines.py under "tamp worker --exec", against a real cluster and store.
+package exec_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/cli"
+	"github.com/quarrystone/tamp/internal/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func TestMain(m *testing.M) {
+	if local.IsChild() {
+		cli.Main()
+	}
+	os.Exit(m.Run())
+}
+
+type rig struct {
+	*testing.T
+	ctx    context.Context
+	client *client.Client
+	store  *s3store.Store
+}
+
+func (r rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func TestPythonMerger(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cluster, err := local.Start(ctx, local.Config{
+		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py"},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	store, err := s3store.Open(cluster.Settings.GetStore(), s3store.WithKeys(cluster.Credentials.AccessKey, cluster.Credentials.SecretKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+
+	t.Run("keeps each key's newest value", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		r.create("good", &tampv1.Policy{FanIn: 4, TargetFileBytes: 1000, QuietMs: 200})
+		random := rand.New(rand.NewPCG(1, 2))
+		want := map[string]string{}
+		for run := range 16 {
+			rows := map[string]string{}
+			for range 100 {
+				key := fmt.Sprintf("key-%03d", random.IntN(400))
+				rows[key] = fmt.Sprintf("%s\tvalue é %d\n", key, run)
+				want[key] = rows[key]
+				if random.IntN(5) == 0 {
+					rows[key] = key + "\n"
+					delete(want, key)
+				}
+			}
+			r.ingest("good", sorted(rows))
+		}
+		var runs []*tampv1.Run
+		r.until("one run is left", func() bool {
+			listing, err := r.client.List(ctx, &tampv1.ListFilesRequest{Table: "good"})
+			r.check(err)
+			runs = listing.GetRuns()
+			return len(runs) == 1
+		})
+		if got := r.read(runs[0]); got != strings.Join(sorted(want), "") || len(runs[0].GetFiles()) < 2 {
+			t.Fatalf("the %d files hold\n%s\nwant\n%s", len(runs[0].GetFiles()), got, sorted(want))
+		}
+	})
+
+	t.Run("gets an unsorted file quarantined", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		r.create("bad", &tampv1.Policy{FanIn: 2})
+		bad := r.ingest("bad", []string{"a\t1\n", "c\t1\n", "b\t1\n"})
+		r.ingest("bad", []string{"a\t2\n"})
+		r.until("the file is quarantined", func() bool {
+			failing, err := r.client.ListJobs(ctx, &tampv1.ListJobsRequest{Table: "bad", Failing: true})
+			r.check(err)
+			return slices.ContainsFunc(failing.GetJobs(), func(job *tampv1.JobStatus) bool {
+				return job.GetState() == tampv1.JobState_JOB_STATE_QUARANTINED && job.GetBadPath() == bad && strings.Contains(job.GetLastFailure(), "line 3")
+			})
+		})
+	})
+}
+
+func sorted(rows map[string]string) []string { return slices.Sorted(maps.Values(rows)) }
+
+func (r rig) create(table string, policy *tampv1.Policy) {
+	_, err := r.client.CreateTable(r.ctx, &tampv1.TableSpec{Name: table, Format: "lines", Policy: policy})
+	r.check(err)
+}
+
+// ingest is the format's writer. It hashes rows as the merger does, so the coordinator checks the digests.
+func (r rig) ingest(table string, lines []string) (path string) {
+	ingest, err := r.client.BeginIngest(r.ctx, table)
+	r.check(err)
+	defer ingest.Close()
+	key := func(line string) []byte {
+		key, _, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
+		return []byte(key)
+	}
+	var digest uint64
+	for _, line := range lines {
+		hash := sha256.Sum256([]byte(line))
+		digest += binary.BigEndian.Uint64(hash[:])
+	}
+	body := strings.NewReader(strings.Join(lines, ""))
+	file := &tampv1.File{
+		Path: ingest.Path("rows.txt"), Bytes: uint64(body.Size()), Rows: uint64(len(lines)),
+		MinKey: key(lines[0]), MaxKey: key(lines[len(lines)-1]), Digest: &digest,
+	}
+	r.check(r.store.Put(r.ctx, file.GetPath(), body, body.Size()))
+	_, err = ingest.Commit(r.ctx, &tampv1.Run{Files: []*tampv1.File{file}})
+	r.check(err)
+	return file.GetPath()
+}
+
+func (r rig) read(run *tampv1.Run) string {
+	var text bytes.Buffer
+	for _, file := range run.GetFiles() {
+		body, err := r.store.Get(r.ctx, file.GetPath(), 0, int64(file.GetBytes()))
+		r.check(err)
+		_, err = io.Copy(&text, body)
+		r.check(err)
+		r.check(body.Close())
+	}
+	return text.String()
+}
+
+func (r rig) until(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(50 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			jobs, _ := r.client.ListJobs(r.ctx, &tampv1.ListJobsRequest{})
+			r.Fatalf("gave up waiting until %s; the jobs are %v", what, jobs)
+		}
+	}
+}
