@@ -45,9 +45,15 @@ func (f *Folder) OpenLog(shard uint32) (*Log, replica.Boot, error) {
 	if err := makeDir(f.fs, dir); err != nil {
 		return nil, replica.Boot{}, err
 	}
+	names, err := f.fs.List(dir)
+	if err != nil {
+		return nil, replica.Boot{}, err
+	}
 	l := &Log{faults: make(chan error, 1)}
-	var err error
-	if l.db, err = pebble.Open(dir, pebbleOptions(f.fs, l.faults)); err != nil {
+	options := pebbleOptions(f.fs, l.faults)
+	// If its manifest is lost, Pebble would start afresh and delete the tables as garbage.
+	options.ErrorIfNotExists = len(names) > 0
+	if l.db, err = pebble.Open(dir, options); err != nil {
 		return nil, replica.Boot{}, fmt.Errorf("open %s: %w", dir, classify(err))
 	}
 	boot, err := l.read()

@@ -251,8 +251,8 @@ func TestSyncDelayFollowsItsFile(t *testing.T) {
 	done := make(chan error)
 	go func() { done <- log.Write(appendWrite(1, nil)) }()
 	select {
-	case <-done:
-		t.Fatal("the sync was not delayed")
+	case err := <-done:
+		t.Fatalf("the sync was not delayed; its error is %v", err)
 	case <-time.After(2 * delayRereadEvery):
 	}
 	must(t, os.Remove(path))

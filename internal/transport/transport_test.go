@@ -51,7 +51,7 @@ func (f *far) CopySnapshot(_ uint32, file uint64, w io.Writer) error {
 	return err
 }
 
-func startFar(t *testing.T) *far {
+func startFar(t testing.TB) *far {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -70,7 +70,7 @@ func startFar(t *testing.T) *far {
 	return f
 }
 
-func (f *far) connect(t *testing.T, options ...grpc.DialOption) *Transport {
+func (f *far) connect(t testing.TB, options ...grpc.DialOption) *Transport {
 	near := New(Config{
 		Genesis: f.genesis, ID: 1, Addresses: map[string]string{"far": f.address}, DialOptions: options, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -224,5 +224,22 @@ func TestSnapshotIsCopiedWholeOrFails(t *testing.T) {
 	}
 	if err := near.CopySnapshot(t.Context(), 2, 0, 2, consume); err == nil {
 		t.Error("copied a missing file")
+	}
+}
+
+func BenchmarkOneWay(b *testing.B) {
+	for name, burst := range map[string]int{"single": 1, "burst-of-1000": 1000} {
+		b.Run(name, func(b *testing.B) {
+			f := startFar(b)
+			near := f.connect(b)
+			for b.Loop() {
+				for range burst {
+					near.Forward(2, &wire.Forward{Ids: []uint64{1}})
+				}
+				for range burst {
+					<-f.ids
+				}
+			}
+		})
 	}
 }

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/replica"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A caller waits this long for a shard to load before it is told to try another node.
+const loadPatience = time.Second
+
+// Read runs f on a catalog that includes everything acknowledged before the call. It runs on the
+// shard's goroutine, so it should take an image and leave. It never runs after Read has returned.
+func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	h, err := n.hosting(shard)
+	if err != nil {
+		return err
+	}
+	return h.await(ctx, func(now time.Duration, c *call) {
+		h.shard.Read(now, func(state *catalog.Catalog, err error) {
+			if c.claim() {
+				if err == nil {
+					f(state)
+				}
+				c.done <- err
+			}
+		})
+	})
+}
+
+// Inspect is Read without asking the leader, so the catalog may be behind.
+func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	h, err := n.hosting(shard)
+	if err != nil {
+		return err
+	}
+	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog()) })
+}
+
+// Override makes every recovering replica of this node go on without the members that it waits for.
+func (n *Node) Override(ctx context.Context) error {
+	m, err := n.running()
+	if err != nil {
+		return err
+	}
+	recovering := 0
+	var refusals error
+	for _, h := range m.hosted {
+		err := h.call(ctx, func(now time.Duration) {
+			if h.shard.Replica().Status().State != tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+				return
+			}
+			recovering++
+			if err := h.shard.Replica().Override(now); err != nil {
+				refusals = errors.Join(refusals, fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, err))
+				return
+			}
+			h.logger.Warn("an operator has overridden recovery: acknowledged changes may be lost")
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if recovering == 0 {
+		return fmt.Errorf("%w: none of its shards is recovering, so there is nothing to override", ErrConflict)
+	}
+	return refusals
+}
+
+func (n *Node) hosting(shard uint32) (*shardHost, error) {
+	m, err := n.running()
+	if err != nil {
+		return nil, err
+	}
+	if h := m.shard(shard); h != nil {
+		return h, nil
+	}
+	return nil, ErrNotHosted
+}
+
+// A call is settled by whoever claims it first: the shard's goroutine, or a caller that gives up.
+type call struct {
+	claimed atomic.Bool
+	done    chan error
+}
+
+func (c *call) claim() bool { return c.claimed.CompareAndSwap(false, true) }
+
+// call runs f on the shard's goroutine. If it returns an error, f has not run and never will.
+func (h *shardHost) call(ctx context.Context, f event) error {
+	return h.await(ctx, func(now time.Duration, c *call) {
+		if c.claim() {
+			f(now)
+			c.done <- nil
+		}
+	})
+}
+
+func (h *shardHost) await(ctx context.Context, begin func(time.Duration, *call)) error {
+	if err := h.awaitLoad(ctx); err != nil {
+		return err
+	}
+	c := &call{done: make(chan error, 1)}
+	h.mailbox.post(func(now time.Duration) { begin(now, c) })
+	var err error
+	select {
+	case err = <-c.done:
+		return err
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-h.node.ctx.Done():
+		err = ErrClosed
+	}
+	if c.claim() {
+		return err
+	}
+	return <-c.done
+}
+
+func (h *shardHost) awaitLoad(ctx context.Context) error {
+	if h.isLoaded() {
+		return nil
+	}
+	select {
+	case <-h.loaded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-h.node.ctx.Done():
+		return ErrClosed
+	case <-time.After(loadPatience):
+		return fmt.Errorf("shard %d is still loading from disk: %w", h.id, replica.ErrNoLeader)
+	}
+}

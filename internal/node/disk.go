@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A failed copy is reported no sooner than this, so that a dead donor is not dialled in a tight loop.
+const failedCopyPause = 100 * time.Millisecond
+
+// boot reads the shard's disk. A damaged one is set aside, if there are other replicas to recover from.
+func (h *shardHost) boot(marker *logstore.Marker) (*logstore.Log, replica.Boot, error) {
+	log, boot, err := h.load(marker)
+	switch {
+	case !errors.Is(err, logstore.ErrCorrupt):
+	case len(h.members) == 1:
+		err = fmt.Errorf("%w; there is no other replica to recover from, so the files are left as they are: restore a backup", err)
+	default:
+		aside, moveErr := h.node.folder.SetAside(h.id)
+		if moveErr != nil {
+			return nil, boot, h.node.diskFault("set aside a damaged shard", errors.Join(err, moveErr))
+		}
+		h.logger.Error("the shard's files are damaged; they are set aside, and the shard recovers from its other replicas", "cause", err, "aside", aside)
+		log, boot, err = h.load(marker)
+	}
+	if err != nil {
+		return nil, boot, fmt.Errorf("shard %d cannot start: %w", h.id, err)
+	}
+	return log, boot, nil
+}
+
+func (h *shardHost) load(marker *logstore.Marker) (_ *logstore.Log, _ replica.Boot, err error) {
+	log, boot, err := h.node.folder.OpenLog(h.id)
+	if err != nil {
+		return nil, boot, err
+	}
+	defer func() {
+		if err != nil {
+			_ = log.Close() // The first error is the cause.
+		}
+	}()
+	if marker != nil {
+		if boot.Marker, err = marker.Read(); err != nil {
+			return nil, boot, err
+		}
+	}
+	if len(h.members) == 1 && boot.State == nil {
+		return nil, boot, fmt.Errorf("%w: the log is missing", logstore.ErrCorrupt)
+	}
+	file := boot.State.GetSnapshot().GetFile()
+	if file != 0 {
+		if boot.Snapshot, err = h.snapshots.Load(file, h.decode); err != nil {
+			return nil, boot, err
+		}
+	}
+	return log, boot, h.snapshots.KeepOnly(file)
+}
+
+func (h *shardHost) decode(r io.Reader) (any, error) {
+	return shard.Decode(stoppableReader{h.node.ctx, r})
+}
+
+func (h *shardHost) noteState(state *wire.DiskState) {
+	if state.GetOrigin() == wire.Origin_ORIGIN_RECOVERED {
+		h.founded.Store(true)
+	}
+}
+
+func (n *Node) diskFault(step string, err error) error {
+	return fmt.Errorf("stopping, because this node cannot %s: %w; check that the disk under %s is healthy and has room, then restart",
+		step, err, n.cfg.DataDir)
+}
+
+// Write implements replica.Env.
+func (h *shardHost) Write(w *replica.Write) { h.writes <- w }
+
+func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
+	written := func(now time.Duration) { h.shard.Replica().Written(now) }
+	for {
+		select {
+		case <-h.node.ctx.Done():
+			return
+		case w := <-h.writes:
+			if err := log.Write(w); err != nil {
+				h.node.fail(h.node.diskFault("write its log", err))
+				return
+			}
+			if marker != nil {
+				if err := marker.Set(w.State.Marker); err != nil {
+					h.node.fail(fmt.Errorf("stopping, because this node cannot write its sync marker: %w; make room in --marker-dir, then restart", err))
+					return
+				}
+			}
+			h.noteState(w.State)
+			h.mailbox.post(written)
+		}
+	}
+}
+
+func (h *shardHost) watchLog(log *logstore.Log) {
+	select {
+	case <-h.node.ctx.Done():
+	case err := <-log.Faults():
+		h.node.fail(h.node.diskFault("maintain its log", err))
+	}
+}
+
+// SaveSnapshot implements replica.Env.
+func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
+	h.disk.Go(func() {
+		start := time.Now()
+		size, err := h.snapshots.Save(file, stoppableState{h.node.ctx, state})
+		if err != nil {
+			h.node.fail(h.node.diskFault("save a snapshot", err))
+			return
+		}
+		h.logger.Debug("saved a snapshot", "bytes", size, "took", time.Since(start))
+		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotSaved(now, file, size) })
+	})
+}
+
+// FetchSnapshot implements replica.Env.
+func (h *shardHost) FetchSnapshot(from, source, file uint64) {
+	h.disk.Go(func() {
+		start := time.Now()
+		var state any
+		err := h.member.transport.CopySnapshot(h.node.ctx, from, h.id, source, func(r io.Reader) (err error) {
+			if state, err = h.snapshots.Receive(file, r, h.decode); err != nil && !errors.Is(err, logstore.ErrBadSource) {
+				h.node.fail(h.node.diskFault("store a snapshot", err))
+			}
+			return err
+		})
+		switch {
+		case h.node.ctx.Err() != nil:
+			return
+		case err != nil:
+			h.logger.Warn("could not copy a snapshot; will try again", "from", h.member.name(from), "cause", err)
+			time.Sleep(failedCopyPause - time.Since(start))
+		default:
+			h.logger.Info("copied a snapshot", "from", h.member.name(from), "took", time.Since(start))
+		}
+		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFetched(now, file, state, err) })
+	})
+}
+
+// DeleteSnapshot implements replica.Env.
+func (h *shardHost) DeleteSnapshot(file uint64) {
+	h.disk.Go(func() {
+		if err := h.snapshots.Delete(file); err != nil {
+			h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
+		}
+	})
+}
+
+// These three keep a snapshot of gigabytes from holding up Close.
+
+type stoppableReader struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (s stoppableReader) Read(p []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return s.r.Read(p)
+}
+
+type stoppableWriter struct {
+	ctx context.Context
+	w   io.Writer
+}
+
+func (s stoppableWriter) Write(p []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return s.w.Write(p)
+}
+
+type stoppableState struct {
+	ctx   context.Context
+	state io.WriterTo
+}
+
+func (s stoppableState) WriteTo(w io.Writer) (int64, error) {
+	return s.state.WriteTo(stoppableWriter{s.ctx, w})
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/door"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// doorHost runs the door, and is its Env.
+type doorHost struct {
+	member  *member
+	mailbox *mailbox
+	door    *door.Door
+
+	// Published at each tick.
+	ready             atomic.Bool
+	sessions, waiting atomic.Uint64
+}
+
+func newDoorHost(m *member) *doorHost {
+	h := &doorHost{member: m, mailbox: newMailbox()}
+	h.door = door.New(rand.Uint64()|1, m.genesis.Shards, h)
+	return h
+}
+
+func (h *doorHost) tick(now time.Duration) {
+	h.door.Tick(now)
+	h.ready.Store(h.door.Ready(now))
+	h.sessions.Store(uint64(h.door.Sessions()))
+	h.waiting.Store(uint64(h.door.Waiting()))
+}
+
+func (h *doorHost) advance(now time.Duration) bool {
+	h.door.Advance(now)
+	return false
+}
+
+// Forward implements door.Env.
+func (h *doorHost) Forward(to uint64, f *wire.Forward) {
+	if to == h.member.id {
+		h.member.deliverForward(to, f)
+	} else {
+		h.member.transport.Forward(to, f)
+	}
+}
+
+// Ready reports whether the door reached the leader of every shard at its last tick.
+func (n *Node) Ready() bool {
+	m, err := n.running()
+	return err == nil && m.door.ready.Load()
+}
+
+// Session is one client's stream of calls. Its methods never block, and take effect in order.
+type Session struct {
+	host *doorHost
+	// Only the door's goroutine uses it. It is nil once closed.
+	session *door.Session
+}
+
+// OpenSession opens a session. Its outcomes go to deliver, which runs on the door's goroutine and must not block.
+func (n *Node) OpenSession(nonce, owner uint64, deliver func(outcomes []*wire.Outcome, elsewhere bool)) (*Session, error) {
+	m, err := n.running()
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{host: m.door}
+	s.host.mailbox.post(func(now time.Duration) { s.session = s.host.door.Open(now, nonce, owner, deliver) })
+	return s, nil
+}
+
+// Submit hands over calls, or pings if there are none. The caller bounds how many are unanswered.
+func (s *Session) Submit(calls []door.Call) {
+	s.host.mailbox.add(func(now time.Duration) {
+		if s.session != nil {
+			s.host.door.Receive(now, s.session, calls)
+		}
+	}, len(calls) == 0)
+}
+
+// Close gives up the unanswered calls. Outcomes may still be delivered shortly after it returns.
+func (s *Session) Close() {
+	s.host.mailbox.post(func(time.Duration) {
+		if s.session != nil {
+			s.host.door.Close(s.session)
+			s.session = nil
+		}
+	})
+}

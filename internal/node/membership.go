@@ -1,0 +1,232 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/transport"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	maxMembers   = 64
+	maxShards    = 256
+	maxNameBytes = 255
+	joinEvery    = 200 * time.Millisecond
+)
+
+// resume starts the member to which the disk belongs, or leaves the node waiting to become one.
+func (n *Node) resume() error {
+	identity, err := n.folder.Identity()
+	switch {
+	case identity != nil:
+		if err := errors.Join(checkIdentity(identity), n.checkName(identity)); err != nil {
+			return fmt.Errorf("%s: %w", n.cfg.DataDir, err)
+		}
+		n.start(identity)
+		return nil
+	// A single address may be this node's own, and a cluster of one has nobody to recover from.
+	case errors.Is(err, logstore.ErrCorrupt) && len(n.cfg.Join) > 1:
+		n.damaged = err
+		n.cfg.Logger.Error("the data folder is damaged; it will be set aside once a peer answers", "cause", err)
+	case errors.Is(err, logstore.ErrCorrupt):
+		return fmt.Errorf("%w; to recover from the other members, restart with --name and with all their addresses in --join", err)
+	case err != nil:
+		return err
+	default:
+		n.cfg.Logger.Info("the data folder is empty; waiting for `tamp init`, or for a peer in --join", "data", n.cfg.DataDir)
+	}
+	if len(n.cfg.Join) > 0 {
+		n.wg.Go(n.join)
+	}
+	return nil
+}
+
+// Init makes an empty node a member of a new cluster. Repeating it changes nothing.
+func (n *Node) Init(genesis *tampv1.Genesis, id uint64) error {
+	return n.adopt(&wire.Identity{Genesis: proto.CloneOf(genesis), Id: id}, true)
+}
+
+func (n *Node) adopt(identity *wire.Identity, founding bool) error {
+	if err := checkIdentity(identity); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadGenesis, err)
+	}
+	if err := n.checkName(identity); err != nil {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	n.membership.Lock()
+	defer n.membership.Unlock()
+	switch m, err := n.running(); {
+	case errors.Is(err, ErrClosed):
+		return err
+	case m != nil && m.id == identity.Id && proto.Equal(m.genesis, identity.Genesis):
+		return nil
+	case m != nil:
+		return fmt.Errorf("%w: it is already member %s of cluster %016x; a new cluster needs empty data folders", ErrConflict, m.name(m.id), m.genesis.ClusterId)
+	case founding && n.damaged != nil:
+		return fmt.Errorf("%w: its data folder is not empty: %w", ErrConflict, n.damaged)
+	}
+	err := n.folder.Adopt(identity, func() error {
+		if founding {
+			return n.markBirth(identity)
+		}
+		return nil
+	})
+	if err != nil {
+		err = n.diskFault("store the genesis", err)
+		n.fail(err)
+		return err
+	}
+	n.start(identity)
+	return nil
+}
+
+func (n *Node) markBirth(identity *wire.Identity) error {
+	for _, id := range shardsOf(identity.Genesis, identity.Id) {
+		log, _, err := n.folder.OpenLog(id)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(log.Write(replica.Birth()), log.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// join asks around for the genesis until the node has one.
+func (n *Node) join() {
+	addresses := slices.Clone(n.cfg.Join)
+	warned := map[string]bool{}
+	for {
+		for _, address := range addresses {
+			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
+			if reply.GetFounded() {
+				if err = n.adopt(&wire.Identity{Genesis: reply.Genesis, Id: reply.Id}, false); err == nil {
+					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
+					return
+				}
+			}
+			// Only a member that shares a shard with this one can vouch for it, and --join may name none.
+			for _, m := range reply.GetGenesis().GetMembers() {
+				other := transport.AddressOf(m, n.cfg.PeerAddresses)
+				if m.Id != reply.Id && !slices.Contains(addresses, other) && len(addresses) < len(n.cfg.Join)+maxMembers {
+					addresses = append(addresses, other)
+				}
+			}
+			expected := []codes.Code{codes.OK, codes.Canceled, codes.Unavailable, codes.FailedPrecondition}
+			if !slices.Contains(expected, status.Code(err)) && !warned[address] && n.Genesis() == nil {
+				warned[address] = true
+				n.cfg.Logger.Warn("cannot join through a peer", "address", address, "cause", status.Convert(err).Message())
+			}
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.started:
+			return
+		case <-time.After(joinEvery):
+		}
+	}
+}
+
+func (n *Node) start(identity *wire.Identity) {
+	genesis := identity.Genesis
+	m := &member{genesis: genesis, id: identity.Id, shards: make([]*shardHost, genesis.Shards)}
+	n.cfg.Logger.Info("starting as a member", "name", m.name(m.id), "cluster", fmt.Sprintf("%016x", genesis.ClusterId))
+	for name := range n.cfg.PeerAddresses {
+		if !slices.ContainsFunc(genesis.Members, func(m *tampv1.Member) bool { return m.Name == name }) {
+			n.cfg.Logger.Warn("--peer-address names no member, and is ignored", "name", name)
+		}
+	}
+	m.transport = transport.New(transport.Config{
+		Genesis: genesis, ID: m.id, Addresses: n.cfg.PeerAddresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
+	})
+	m.door = newDoorHost(m)
+	for _, id := range shardsOf(genesis, m.id) {
+		m.shards[id] = newShardHost(n, m, id)
+		m.hosted = append(m.hosted, m.shards[id])
+	}
+	n.member.Store(m)
+	n.wg.Go(func() { m.door.mailbox.run(n.ctx.Done(), n.now, m.door) })
+	for _, h := range m.hosted {
+		n.wg.Go(h.run)
+	}
+	close(n.started)
+}
+
+// shardsOf returns the shards of which a member holds a replica.
+func shardsOf(genesis *tampv1.Genesis, member uint64) []uint32 {
+	var ids []uint32
+	for id := range genesis.Shards {
+		if slices.Contains(shard.Members(genesis, id), member) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (n *Node) checkName(identity *wire.Identity) error {
+	for _, m := range identity.Genesis.GetMembers() {
+		if m.GetId() == identity.Id && n.cfg.Name != "" && n.cfg.Name != m.GetName() {
+			return fmt.Errorf("the node was started with --name %s, but would be member %s; correct the name", n.cfg.Name, m.GetName())
+		}
+	}
+	return nil
+}
+
+func checkIdentity(identity *wire.Identity) error {
+	g := identity.Genesis
+	members := len(g.GetMembers())
+	switch {
+	case g.GetClusterId() == 0:
+		return errors.New("it has no cluster id")
+	case members > maxMembers:
+		return fmt.Errorf("it has %d members; the limit is %d", members, maxMembers)
+	case g.Replicas != 1 && g.Replicas != 3 && g.Replicas != 5:
+		return fmt.Errorf("a shard has 1, 3 or 5 replicas, not %d", g.Replicas)
+	case int(g.Replicas) > members:
+		return fmt.Errorf("%d replicas need as many members, and there are %d", g.Replicas, members)
+	case g.Shards == 0 || g.Shards > maxShards:
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", maxShards, g.Shards)
+	case identity.Id == 0 || identity.Id > uint64(members):
+		return fmt.Errorf("it has no member %d", identity.Id)
+	}
+	for i, m := range g.Members {
+		if err := checkMember(m, g.Members[:i]); err != nil {
+			return fmt.Errorf("member %d: %w", i+1, err)
+		}
+	}
+	if g.Settings == nil {
+		return nil
+	}
+	return catalog.CheckSettings(g.Settings)
+}
+
+func checkMember(m *tampv1.Member, earlier []*tampv1.Member) error {
+	if m.GetId() != uint64(len(earlier)+1) {
+		return fmt.Errorf("its id is %d, but ids count from 1 in order", m.GetId())
+	}
+	if m.Name == "" || len(m.Name) > maxNameBytes || len(m.Address) > maxNameBytes {
+		return fmt.Errorf("its name and its address need 1 to %d bytes each", maxNameBytes)
+	}
+	if _, _, err := net.SplitHostPort(m.Address); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(earlier, func(e *tampv1.Member) bool { return e.Name == m.Name || e.Address == m.Address }) {
+		return fmt.Errorf("an earlier member has the name %q or the address %q too", m.Name, m.Address)
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+// Package node runs a member's door and shards on real goroutines, disks and sockets.
+//
+// Each machine has one goroutine and one mailbox. Whatever is slow, such as a sync, a snapshot or
+// marshalling, happens elsewhere and comes back as an event.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/transport"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	defaultMarkerDir = "/dev/shm"
+	// Close gives up on a disk that takes longer than this.
+	closePatience = 10 * time.Second
+)
+
+// The errors of a node, for errors.Is.
+var (
+	ErrNoCluster  = errors.New("this node belongs to no cluster yet; run `tamp init`, or if it lost its disk, restart it with --name and --join")
+	ErrNotHosted  = errors.New("this node holds no replica of that shard")
+	ErrClosed     = errors.New("this node is stopping; try another")
+	ErrBadGenesis = errors.New("bad genesis")
+	ErrConflict   = errors.New("the request does not fit this node's state")
+)
+
+// Config describes one node.
+type Config struct {
+	// DataDir is made if it is missing.
+	DataDir string
+	// Name is this member's name. Only Join needs it, but if set it must match the disk.
+	Name string
+	// Join holds addresses of members. A node with an empty disk learns its cluster from them.
+	Join []string
+	// PeerAddresses replaces the addresses given at init, by member name.
+	PeerAddresses map[string]string
+	// MarkerDir is the memory-backed folder for sync markers. Empty means /dev/shm.
+	MarkerDir string
+	// SyncDelayFile is for fault tests only: see logstore.WithSyncDelay.
+	SyncDelayFile string
+	// SnapshotFloor is for fault tests only, which want snapshots sooner: see replica.Config.
+	SnapshotFloor uint64
+	// DialOptions are added to every connection to a peer. Without credentials there is no TLS.
+	DialOptions []grpc.DialOption
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Build names this binary in status.
+	Build string
+
+	// Tests replace the disk.
+	fs vfs.FS
+}
+
+// Node is one running member, or an empty node that waits to become one.
+// Its methods are safe for concurrent use.
+type Node struct {
+	cfg     Config
+	folder  *logstore.Folder
+	markers *logstore.Markers // Nil if this machine has no place for them.
+	opened  time.Time
+
+	// ctx ends when the node fails or closes, and with it every goroutine in wg.
+	ctx     context.Context
+	stop    context.CancelFunc
+	wg      sync.WaitGroup
+	started chan struct{}
+	failed  chan error
+	close   func() error
+
+	// membership is held while the node becomes a member, and while it begins to close.
+	membership sync.Mutex
+	// damaged says why the member file cannot be read. Only joining replaces it then, never init.
+	damaged error
+	member  atomic.Pointer[member]
+}
+
+// member is the part of a node that exists once it has a genesis. Its fields never change.
+type member struct {
+	genesis   *tampv1.Genesis
+	id        uint64
+	transport *transport.Transport
+	door      *doorHost
+	shards    []*shardHost // By shard; nil where this member holds no replica.
+	hosted    []*shardHost
+}
+
+// Open locks the data folder and starts the node. Shards load and recover in the background.
+func Open(cfg Config) (*Node, error) {
+	if len(cfg.Join) > 0 && cfg.Name == "" {
+		return nil, errors.New("--join needs --name, to say which member this node is")
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	if cfg.fs == nil {
+		cfg.fs = vfs.Default
+	}
+	if cfg.SyncDelayFile != "" {
+		cfg.Logger.Warn("syncs are delayed for a fault test", "file", cfg.SyncDelayFile)
+		cfg.fs = logstore.WithSyncDelay(cfg.fs, cfg.SyncDelayFile)
+	}
+	folder, err := logstore.Open(cfg.fs, cfg.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, folder: folder, opened: time.Now(), started: make(chan struct{}), failed: make(chan error, 1)}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
+		cfg.Logger.Warn("no sync marker: after every restart this node will wait to hear from its peers; point --marker-dir at a tmpfs to avoid that",
+			"cause", err)
+	}
+	if err := n.resume(); err != nil {
+		n.stop()
+		return nil, errors.Join(err, folder.Close())
+	}
+	return n, nil
+}
+
+// ServerOptions are what a gRPC server needs to carry the peer service.
+func ServerOptions() []grpc.ServerOption { return transport.ServerOptions() }
+
+// Register adds the peer service to a server made with ServerOptions.
+func (n *Node) Register(s grpc.ServiceRegistrar) {
+	wire.RegisterPeerServer(s, transport.NewService(receiver{n}))
+}
+
+// Started is closed once the node has a genesis.
+func (n *Node) Started() <-chan struct{} { return n.started }
+
+// Failed delivers the fault that has stopped the node. The process should exit with it.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Genesis returns nil before init. The result must not be changed.
+func (n *Node) Genesis() *tampv1.Genesis {
+	if m := n.member.Load(); m != nil {
+		return m.genesis
+	}
+	return nil
+}
+
+// ID returns this member's id, or 0 before init.
+func (n *Node) ID() uint64 {
+	if m := n.member.Load(); m != nil {
+		return m.id
+	}
+	return 0
+}
+
+// Conn returns a shared connection to another member, or nil if there is no such peer.
+func (n *Node) Conn(id uint64) grpc.ClientConnInterface {
+	if m := n.member.Load(); m != nil {
+		return m.transport.Conn(id)
+	}
+	return nil
+}
+
+// Close hands over what the node leads, then stops it. Peers must be able to reach it meanwhile.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	if m := n.member.Load(); m != nil {
+		var handOvers sync.WaitGroup
+		for _, h := range m.hosted {
+			handOvers.Go(h.handOver)
+		}
+		handOvers.Wait()
+	}
+	n.stop()
+	done := make(chan error, 1)
+	go func() {
+		n.membership.Lock() // An init that has begun may still start goroutines.
+		m := n.member.Load()
+		n.membership.Unlock()
+		n.wg.Wait()
+		if m != nil {
+			m.transport.Close()
+		}
+		done <- n.folder.Close()
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(closePatience):
+		return fmt.Errorf("the disk under %s has not answered for %v; nothing acknowledged is lost, but check the disk", n.cfg.DataDir, closePatience)
+	}
+}
+
+// fail stops every machine, so that nothing more is acknowledged. Faults after the stop are its effects.
+func (n *Node) fail(err error) {
+	if n.ctx.Err() != nil {
+		return
+	}
+	select {
+	case n.failed <- err:
+	default:
+	}
+	n.stop()
+}
+
+// running returns the member, unless there is none yet or the node has stopped.
+func (n *Node) running() (*member, error) {
+	if n.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if m := n.member.Load(); m != nil {
+		return m, nil
+	}
+	return nil, ErrNoCluster
+}
+
+func (n *Node) now() time.Duration { return time.Since(n.opened) }
+
+func (m *member) shard(id uint32) *shardHost {
+	if uint64(id) < uint64(len(m.shards)) {
+		return m.shards[id]
+	}
+	return nil
+}
+
+func (m *member) name(id uint64) string {
+	if id == 0 || id > uint64(len(m.genesis.Members)) {
+		return "none"
+	}
+	return m.genesis.Members[id-1].Name
+}

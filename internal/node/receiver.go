@@ -1,0 +1,66 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// receiver is the node as its peers see it. It implements transport.Receiver.
+type receiver struct{ *Node }
+
+func (r receiver) Greeted(from uint64) { r.member.Load().transport.Redial(from) }
+
+func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
+	m := r.member.Load()
+	for _, sm := range parcel.ShardMessages {
+		if h := m.shard(sm.Shard); h != nil && sm.Message != nil {
+			h.offer(func(now time.Duration) { h.shard.Replica().Receive(now, from, sm.Message) })
+		}
+	}
+	for _, f := range parcel.Forwards {
+		m.deliverForward(from, f)
+	}
+	for _, report := range parcel.Reports {
+		m.deliverReport(from, report)
+	}
+}
+
+func (m *member) deliverForward(from uint64, f *wire.Forward) {
+	if h := m.shard(f.Shard); h != nil && len(f.Ids) == len(f.Commands) {
+		h.offer(func(now time.Duration) { h.shard.Forward(now, from, f) })
+	}
+}
+
+func (m *member) deliverReport(from uint64, r *wire.Report) {
+	if r.Shard < m.genesis.Shards {
+		m.door.mailbox.offer(func(now time.Duration) { m.door.door.Report(now, from, r) })
+	}
+}
+
+func (r receiver) CopySnapshot(shard uint32, file uint64, w io.Writer) error {
+	h, err := r.hosting(shard)
+	if err != nil {
+		return err
+	}
+	err = h.snapshots.Send(file, w)
+	if errors.Is(err, logstore.ErrCorrupt) {
+		h.logger.Error("a snapshot has been damaged on disk; check the disk", "cause", err)
+	}
+	return err
+}
+
+// Founded relies on a shard starting only after all its members have answered, which they do only after init.
+func (r receiver) Founded(id uint64) bool {
+	m := r.member.Load()
+	shards := shardsOf(m.genesis, id)
+	for _, shard := range shards {
+		if h := m.shard(shard); h != nil && h.founded.Load() {
+			return true
+		}
+	}
+	return len(shards) == 0
+}

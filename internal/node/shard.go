@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Close waits this long for another member to take over a shard.
+	handOverPatience = time.Second
+	handOverPoll     = 5 * time.Millisecond
+)
+
+// shardHost runs one replica of one shard, and is its Env.
+type shardHost struct {
+	node      *Node
+	member    *member
+	id        uint32
+	members   []uint64
+	logger    *slog.Logger
+	mailbox   *mailbox
+	snapshots logstore.Snapshots
+	// The replica has one write out at a time, and gathers the next meanwhile.
+	writes chan *replica.Write
+	// disk holds the goroutines that must end before the log closes.
+	disk sync.WaitGroup
+
+	// loaded is closed once shard is set. Events are posted only after that.
+	loaded chan struct{}
+	// founded is true once this replica has taken part in its group.
+	founded atomic.Bool
+	view    atomic.Pointer[view]
+
+	// Only the shard's goroutine uses these.
+	shard    *shard.Shard
+	narrator narrator
+}
+
+func newShardHost(n *Node, m *member, id uint32) *shardHost {
+	h := &shardHost{
+		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
+		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), writes: make(chan *replica.Write, 1), loaded: make(chan struct{}),
+	}
+	h.narrator = narrator{logger: h.logger, member: m}
+	h.view.Store(&view{status: &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}})
+	return h
+}
+
+func (h *shardHost) run() {
+	n := h.node
+	var marker *logstore.Marker
+	if n.markers != nil {
+		marker = n.markers.Marker(h.member.genesis.ClusterId, h.member.id, h.id)
+	}
+	log, boot, err := h.boot(marker)
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	h.noteState(boot.State)
+	h.shard = shard.New(n.now(), shard.Config{
+		Genesis: h.member.genesis,
+		Shard:   h.id,
+		Replica: replica.Config{ID: h.member.id, Members: h.members, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
+	}, boot, h)
+	close(h.loaded)
+	h.disk.Go(func() { h.writeLog(log, marker) })
+	h.disk.Go(func() { h.watchLog(log) })
+	h.mailbox.run(n.ctx.Done(), n.now, h)
+
+	h.disk.Wait()
+	if err = log.Close(); marker != nil {
+		err = errors.Join(err, marker.Close())
+	}
+	if err != nil {
+		h.logger.Warn("the log did not close cleanly; nothing acknowledged is lost", "cause", err)
+	}
+}
+
+func (h *shardHost) tick(now time.Duration) {
+	h.shard.Tick(now)
+	h.publish()
+	h.narrator.observe(now, h.shard.Replica().Status())
+}
+
+func (h *shardHost) advance(now time.Duration) bool { return h.shard.Advance(now) }
+
+// offer drops messages that come while the shard loads. They would be stale by the time it ran.
+func (h *shardHost) offer(e event) {
+	if h.isLoaded() {
+		h.mailbox.offer(e)
+	}
+}
+
+func (h *shardHost) isLoaded() bool {
+	select {
+	case <-h.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// Send implements replica.Env.
+func (h *shardHost) Send(to uint64, m *wire.ReplicaMessage) { h.member.transport.Send(to, h.id, m) }
+
+// Report implements shard.Env.
+func (h *shardHost) Report(to uint64, r *wire.Report) {
+	if to == h.member.id {
+		h.member.deliverReport(to, r)
+	} else {
+		h.member.transport.Report(to, r)
+	}
+}
+
+// handOver returns once another member leads the shard, or none can in time.
+func (h *shardHost) handOver() {
+	if len(h.members) == 1 || !h.isLoaded() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(h.node.ctx, handOverPatience)
+	defer cancel()
+	for led := false; ; led = true {
+		var status replica.Status
+		err := h.call(ctx, func(time.Duration) {
+			status = h.shard.Replica().Status()
+			h.shard.Replica().TransferLeadership(0)
+		})
+		// A leader that has stepped down stays until its successor has won: that may need its vote.
+		if err != nil || status.Leader != h.member.id && (status.Leader != 0 || !led) {
+			return
+		}
+		time.Sleep(handOverPoll)
+	}
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/replica"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Status waits this long in all for fresh views, then uses those of the last tick.
+	statusPatience = 100 * time.Millisecond
+	// An ordinary recovery is over before it is first mentioned.
+	firstRecoveryNotice = time.Second
+	recoveryNoticeEvery = 10 * time.Second
+)
+
+// A view is what a shard last published of itself. It never changes.
+type view struct {
+	status   *tampv1.ShardStatus
+	settings *tampv1.Settings // Nil while the shard loads.
+}
+
+func (h *shardHost) publish() {
+	h.view.Store(&view{status: h.shard.Status(), settings: h.shard.Catalog().Settings()})
+}
+
+// Hosts reports whether this node holds a replica of a shard.
+func (n *Node) Hosts(shard uint32) bool {
+	m := n.member.Load()
+	return m != nil && m.shard(shard) != nil
+}
+
+// Leads reports whether this node led a shard at its last tick.
+func (n *Node) Leads(shard uint32) bool {
+	h, err := n.hosting(shard)
+	return err == nil && h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER
+}
+
+// Status answers even while a shard is loading, recovering or stalled. Its parts must not be changed.
+func (n *Node) Status() *tampv1.NodeStatus {
+	status := &tampv1.NodeStatus{
+		SyncMarker:    n.markers != nil,
+		Build:         n.cfg.Build,
+		Threads:       readMetric(threadsMetric),
+		LiveHeapBytes: readMetric(liveHeapMetric),
+	}
+	status.CpuSeconds, status.PeakRssBytes = processUsage()
+	m := n.member.Load()
+	if m == nil {
+		return status
+	}
+	status.Genesis, status.Id, status.Ready = m.genesis, m.id, n.Ready()
+	status.Sessions, status.WaitingSlots = m.door.sessions.Load(), m.door.waiting.Load()
+	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
+	defer cancel()
+	for _, h := range m.hosted {
+		if h.isLoaded() {
+			_ = h.call(ctx, func(time.Duration) { h.publish() }) // The last view serves if this fails.
+		}
+		v := h.view.Load()
+		status.Shards = append(status.Shards, v.status)
+		if status.Settings == nil {
+			status.Settings = v.settings
+		}
+	}
+	return status
+}
+
+func processUsage() (cpuSeconds float64, peakRSSBytes uint64) {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0, 0
+	}
+	peakRSSBytes = uint64(usage.Maxrss)
+	if runtime.GOOS != "darwin" { // The others count in KiB.
+		peakRSSBytes <<= 10
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), peakRSSBytes
+}
+
+// narrator tells the operator of changes in a replica's standing.
+type narrator struct {
+	logger *slog.Logger
+	member *member
+
+	leader          uint64
+	recovering      bool
+	since, noticeAt time.Duration
+}
+
+func (n *narrator) observe(now time.Duration, s replica.Status) {
+	recovering := s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
+	switch {
+	case recovering && !n.recovering:
+		n.since, n.noticeAt = now, now+firstRecoveryNotice
+	case recovering && now >= n.noticeAt:
+		n.noticeAt = now + recoveryNoticeEvery
+		var names []string
+		for _, id := range s.WaitingFor {
+			names = append(names, n.member.name(id))
+		}
+		n.logger.Warn("still recovering", "waiting_for", names, "after", (now - n.since).Round(time.Second), "detail", s.Recovery)
+	case !recovering && n.recovering:
+		n.logger.Info("recovered", "took", (now - n.since).Round(time.Millisecond), "last_index", s.Last)
+	}
+	n.recovering = recovering
+	if s.Leader != n.leader {
+		n.leader = s.Leader
+		n.logger.Info("leader changed", "leader", n.member.name(s.Leader), "term", s.Term)
+	}
+}
