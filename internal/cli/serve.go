@@ -41,9 +41,16 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 	return server.Run(ctx, server.Config{
 		Listen:   c.Listen,
 		Insecure: c.Insecure,
-		Dir:      c.Data,
-		Logger:   c.logger(out),
-		Build:    version(),
+		Node: node.Config{
+			DataDir:       c.Data,
+			Name:          c.Name,
+			Join:          c.Join,
+			PeerAddresses: c.PeerAddress,
+			MarkerDir:     c.MarkerDir,
+			SyncDelayFile: c.TestSyncDelayFile,
+			Logger:        c.logger(out),
+			Build:         version(),
+		},
 	})
 }
 

@@ -2,29 +2,157 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/quarrystone/tamp/internal/api"
+	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/node"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Enough for every slot of a large fleet to hold a plain poll through one proxy.
+	maxStreamsPerConn = 32 << 10
+	maxHeaderBytes    = 64 << 10
 )
 
 // Config describes one coordinator.
 type Config struct {
-	// Dir is the data folder. It is made if it is missing.
-	Dir string
-	// Listen is the host and port for clients, peers and HTTP. Port 0 takes a free one.
+	Node node.Config
+	// Listen is the host and port for clients, peers and HTTP. The host defaults to 127.0.0.1, and
+	// port 0 takes a free one.
 	Listen string
 	// Insecure allows an address other than loopback, where anyone who can connect is an admin.
 	Insecure bool
-	// Build names this binary in status.
-	Build string
-	// Logger defaults to slog.Default.
-	Logger *slog.Logger
 	// Listening, if set, is called once with the bound address when the node starts to serve.
 	Listening func(net.Addr)
 }
 
 // Run serves until ctx ends, then hands over leadership and returns nil. It returns early only on a fault.
-func Run(_ context.Context, _ Config) error {
-	return errors.New("server: the node is not wired in yet")
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.Default())
+	log := cfg.Node.Logger
+	addr, err := resolve(cfg.Listen, cfg.Insecure)
+	if err != nil {
+		return err
+	}
+	listener, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return fmt.Errorf("%w; stop what is using the address, or choose another with --listen", err)
+	}
+	defer listener.Close()
+	if !addr.IP.IsLoopback() {
+		log.Warn("serving without encryption or credentials: anyone who can connect is an admin", "address", listener.Addr())
+	}
+
+	// The gateway reaches the gRPC server through memory.
+	inner := bufconn.Listen(256 << 10)
+	self, err := dialInner(inner)
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	n, err := node.Open(cfg.Node)
+	if err != nil {
+		return err
+	}
+	handler, err := newHandler(n, self)
+	if err != nil {
+		return errors.Join(err, n.Close())
+	}
+	service := api.New(n)
+	rpc := newGRPCServer(n, service)
+	web := &http.Server{
+		Handler:           guard(handler, addr.IP.IsLoopback()),
+		ReadHeaderTimeout: greetingLimit,
+		IdleTimeout:       2 * time.Minute,
+		WriteTimeout:      api.MaxListingAge,
+		ReadTimeout:       api.MaxListingAge,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+
+	// These listeners fail only by being closed, so no Serve has anything to report.
+	var serving sync.WaitGroup
+	grpcSide, httpSide := newSide(listener.Addr()), newSide(listener.Addr())
+	serving.Go(func() { split(listener, grpcSide, httpSide, log) })
+	serving.Go(func() { _ = rpc.Serve(grpcSide) })
+	serving.Go(func() { _ = rpc.Serve(inner) })
+	serving.Go(func() { _ = web.Serve(httpSide) })
+	collecting, stopCollecting := context.WithCancel(ctx)
+	serving.Go(func() { collect(collecting, n, service, log) })
+	log.Info("listening", "address", listener.Addr())
+	if cfg.Listening != nil {
+		cfg.Listening(listener.Addr())
+	}
+
+	select {
+	case <-ctx.Done():
+	case err = <-n.Failed():
+	}
+	stopCollecting()
+	// The handover needs the peers' streams, so the node closes while the servers still run.
+	err = cmp.Or(err, n.Close())
+	_ = listener.Close()
+	_ = web.Close()
+	rpc.Stop()
+	serving.Wait()
+	return err
+}
+
+// resolve judges the address that will be bound, not its name.
+func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
+	host, port, err := net.SplitHostPort(listen)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %q: give a host and a port, such as 127.0.0.1:7070", listen)
+	}
+	addr, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %q: %w", listen, err)
+	}
+	if !addr.IP.IsLoopback() && !allowAny {
+		return nil, fmt.Errorf("refusing to listen on %s: it is not a loopback address, and anyone who can connect "+
+			"could drop tables; listen on 127.0.0.1, or pass --insecure on a network that you trust", listen)
+	}
+	return addr, nil
+}
+
+func newGRPCServer(n *node.Node, service *api.Service) *grpc.Server {
+	server := grpc.NewServer(append(node.ServerOptions(),
+		grpc.MaxConcurrentStreams(maxStreamsPerConn),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(greetingLimit),
+		// Frees what a vanished client held. Safety and failover do not wait for this.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 20 * time.Second, Timeout: 40 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		api.LimitListings(api.MaxListingAge),
+	)...)
+	n.Register(server)
+	tampv1.RegisterTampServer(server, service)
+	return server
+}
+
+func dialInner(l *bufconn.Listener) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///gateway",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		// A fixed window bounds what a slow HTTP reader leaves buffered here.
+		grpc.WithStaticStreamWindowSize(256<<10),
+		grpc.WithStaticConnWindowSize(4<<20),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(api.MaxAnswerBytes)),
+	)
 }

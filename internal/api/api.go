@@ -1,0 +1,108 @@
+// Package api is the Tamp gRPC service of one node. It does the work that grows with a request's size
+// on the caller's goroutine (decoding, checking limits, expanding grants, walking images), so that the
+// node's step loops only decide.
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/quarrystone/tamp/internal/node"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// MaxListingAge ends a listing whose reader is too slow, since it keeps an old version in memory.
+	MaxListingAge = 5 * time.Minute
+	// MaxAnswerBytes is more than the largest job, which is the one thing that is never sent in parts.
+	MaxAnswerBytes = 32 << 20
+)
+
+// Service implements tampv1.TampServer.
+type Service struct {
+	tampv1.UnimplementedTampServer
+	node *node.Node
+	// Counts the listings of more than one part.
+	longListings *semaphore.Weighted
+}
+
+// New returns the service of a node, which need not be in a cluster yet.
+func New(n *node.Node) *Service {
+	return &Service{node: n, longListings: semaphore.NewWeighted(maxLongListings)}
+}
+
+// LimitListings ends listings at an age. The deadline is put on the stream itself because a handler's
+// own context cannot interrupt a Send that waits for the client.
+func LimitListings(age time.Duration) grpc.ServerOption {
+	return grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		switch info.FullMethodName {
+		case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_ListTables_FullMethodName:
+			ctx, cancel := context.WithTimeout(ctx, age)
+			_ = cancel // The end of the stream cancels the parent.
+			return ctx, nil
+		}
+		return ctx, nil
+	})
+}
+
+// genesis fails before init.
+func (s *Service) genesis() (*tampv1.Genesis, error) {
+	if g := s.node.Genesis(); g != nil {
+		return g, nil
+	}
+	return nil, statusOfFault(node.ErrNoCluster)
+}
+
+// statusOfFault turns a node's error into a status. Whatever is not the caller's doing is Unavailable,
+// which tells it to ask again, of any node.
+func statusOfFault(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return status.FromContextError(err).Err()
+	case errors.Is(err, node.ErrBadGenesis):
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, err.Error())
+	case errors.Is(err, node.ErrConflict):
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+var codeOfRefusal = map[tampv1.RefusalCode]codes.Code{
+	tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST: codes.InvalidArgument,
+	tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND:   codes.NotFound,
+	tampv1.RefusalCode_REFUSAL_CODE_EXISTS:      codes.AlreadyExists,
+	tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:   codes.ResourceExhausted,
+	tampv1.RefusalCode_REFUSAL_CODE_DENIED:      codes.PermissionDenied,
+	tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:    codes.FailedPrecondition,
+}
+
+func statusOfRefusal(r *tampv1.Refusal) error {
+	code, ok := codeOfRefusal[r.Code]
+	if !ok {
+		code = codes.Unknown
+	}
+	st := status.New(code, r.Reason)
+	if detailed, err := st.WithDetails(r); err == nil {
+		st = detailed
+	}
+	return st.Err()
+}
+
+func refuse(code tampv1.RefusalCode, reason string) error {
+	// A reason may quote the request, and clients in other languages reject a string that is not UTF-8.
+	return statusOfRefusal(&tampv1.Refusal{Code: code, Reason: strings.ToValidUTF8(reason, "?")})
+}
+
+func badRequest(err error) error {
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, err.Error())
+}

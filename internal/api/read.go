@@ -1,0 +1,176 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A part of a listing is larger than this only if it is a single run.
+	partBytes = 128 << 10
+	// Each long listing holds a part or two and an old version of its table.
+	maxLongListings = 2048
+	// ListTables lets the shard's loop go on after looking at this many.
+	tablesPerVisit = 512
+
+	defaultJobs = 1000
+	maxJobs     = 10_000
+	// Below the 4 MiB that gRPC clients accept by default.
+	maxJobsBytes = 3 << 20
+)
+
+// GetTable implements tampv1.TampServer.
+func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (resp *tampv1.GetTableResponse, err error) {
+	err = read[tampv1.GetTableResponse]{
+		method: tampv1.Tamp_GetTable_FullMethodName, request: req,
+		local: func(shard uint32) error {
+			return s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
+				resp = &tampv1.GetTableResponse{Table: t.Info(), Sequence: t.Sequence(req.Producer)}
+			})
+		},
+		send: func(r *tampv1.GetTableResponse) error { resp = r; return nil },
+	}.ofTable(ctx, s, req.Table)
+	return resp, err
+}
+
+// ListFiles implements tampv1.TampServer.
+func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
+	ctx := stream.Context()
+	return read[tampv1.Listing]{
+		method: tampv1.Tamp_ListFiles_FullMethodName, request: req, send: stream.Send,
+		local: func(shard uint32) error {
+			var image *catalog.Image
+			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
+			if err != nil {
+				return err
+			}
+			return s.sendListing(image, req, stream.Send)
+		},
+	}.ofTable(ctx, s, req.Table)
+}
+
+func (s *Service) sendListing(image *catalog.Image, filter *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (err error) {
+	part, size, long := &tampv1.Listing{Table: image.Info()}, 0, false
+	image.List(filter, func(run *tampv1.Run) bool {
+		runSize := run.SizeVT()
+		if size+runSize > partBytes && len(part.Runs) > 0 {
+			if !long {
+				if long = s.longListings.TryAcquire(1); !long {
+					err = statusOfRefusal(&tampv1.Refusal{
+						Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
+						Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
+					})
+					return false
+				}
+			}
+			err = send(part)
+			part, size = &tampv1.Listing{Runs: make([]*tampv1.Run, 0, len(part.Runs))}, 0
+		}
+		part.Runs = append(part.Runs, run)
+		size += runSize
+		return err == nil
+	})
+	if long {
+		defer s.longListings.Release(1)
+	}
+	if err != nil {
+		return err
+	}
+	return send(part)
+}
+
+// ListTables implements tampv1.TampServer. It includes every table that exists throughout the call.
+func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_ListTablesServer) error {
+	ctx := stream.Context()
+	return read[tampv1.ListTablesResponse]{
+		method: tampv1.Tamp_ListTables_FullMethodName, request: req, send: stream.Send,
+		local: func(shard uint32) error { return s.sendTables(ctx, shard, req.Prefix, stream.Send) },
+	}.ofAllShards(ctx, s)
+}
+
+func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, send func(*tampv1.ListTablesResponse) error) error {
+	var after uint64
+	// A replica only moves forward, so one linearizable visit covers the later ones.
+	for visit, more := s.node.Read, true; more; visit = s.node.Inspect {
+		part := &tampv1.ListTablesResponse{}
+		err := visit(ctx, shard, func(c *catalog.Catalog) {
+			seen, size := 0, 0
+			more = false
+			for t := range c.TablesAfter(after) {
+				if more = seen == tablesPerVisit || size >= partBytes; more {
+					break
+				}
+				seen, after = seen+1, t.ID()
+				if !t.Dropped() && strings.HasPrefix(t.Spec().Name, prefix) {
+					part.Tables = append(part.Tables, t.Info())
+					size += t.Spec().SizeVT()
+				}
+			}
+		})
+		if err != nil {
+			return statusOfFault(err)
+		}
+		if len(part.Tables) > 0 {
+			if err := send(part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ListJobs implements tampv1.TampServer.
+func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*tampv1.ListJobsResponse, error) {
+	if req.Limit > maxJobs {
+		return nil, badRequest(fmt.Errorf("the limit is %d jobs, and may be at most %d", req.Limit, maxJobs))
+	}
+	limit, size := int(cmp.Or(req.Limit, defaultJobs)), 0
+	resp := &tampv1.ListJobsResponse{}
+	add := func(part *tampv1.ListJobsResponse) error {
+		resp.More = resp.More || part.More
+		for _, job := range part.Jobs {
+			if size += job.SizeVT(); len(resp.Jobs) == limit || size > maxJobsBytes && len(resp.Jobs) > 0 {
+				resp.More = true
+				break
+			}
+			resp.Jobs = append(resp.Jobs, job)
+		}
+		return nil
+	}
+	list := func(c *catalog.Catalog, t *catalog.Table) {
+		jobs, more := c.Jobs(t, req.Failing, limit-len(resp.Jobs))
+		_ = add(&tampv1.ListJobsResponse{Jobs: jobs, More: more})
+	}
+	r := read[tampv1.ListJobsResponse]{method: tampv1.Tamp_ListJobs_FullMethodName, request: req, send: add}
+	if req.Table != "" {
+		r.local = func(shard uint32) error { return s.withTable(ctx, shard, req.Table, list) }
+		return resp, r.ofTable(ctx, s, req.Table)
+	}
+	r.local = func(shard uint32) error {
+		return statusOfFault(s.node.Read(ctx, shard, func(c *catalog.Catalog) { list(c, nil) }))
+	}
+	return resp, r.ofAllShards(ctx, s)
+}
+
+// withTable runs f on the shard's loop, once this replica has everything acknowledged so far.
+func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Catalog, *catalog.Table)) error {
+	if err := catalog.CheckTableName(name); err != nil {
+		return badRequest(err)
+	}
+	found := false
+	err := s.node.Read(ctx, shard, func(c *catalog.Catalog) {
+		if t := c.Table(name); t != nil {
+			found = true
+			f(c, t)
+		}
+	})
+	if err == nil && !found {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q", name))
+	}
+	return statusOfFault(err)
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/quarrystone/tamp/internal/api"
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/collector"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// collect runs a collector for each of the node's replicas, from init until ctx ends.
+func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.Logger) {
+	select {
+	case <-n.Started():
+	case <-ctx.Done():
+		return
+	}
+	var collectors sync.WaitGroup
+	for id := range n.Genesis().Shards {
+		if n.Hosts(id) {
+			collectors.Go(func() { collector.Run(ctx, hosted{n, service, id}, collector.OpenS3, log.With("shard", id)) })
+		}
+	}
+	collectors.Wait()
+}
+
+// hosted is a collector.Shard on this node.
+type hosted struct {
+	node    *node.Node
+	service *api.Service
+	id      uint32
+}
+
+func (h hosted) Leads() bool { return h.node.Leads(h.id) }
+
+func (h hosted) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+	return h.node.Inspect(ctx, h.id, f)
+}
+
+func (h hosted) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+	return h.node.Read(ctx, h.id, f)
+}
+
+func (h hosted) Log(ctx context.Context, reports []*wire.Collected) error {
+	return h.service.LogCollected(ctx, h.id, reports)
+}
