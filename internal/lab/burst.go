@@ -23,11 +23,14 @@ import (
 const (
 	// With a delete delay up to this, burst waits for the garbage to go.
 	shortDeleteDelay = time.Minute
+	orphanWait       = 3 * time.Minute
 	// The store alone is timed on this many jobs at most.
 	probeJobs = 15_000
 	// storeWidth is how many untimed requests the lab sends to the store at once.
 	storeWidth = 128
 )
+
+var errStray = errors.New("the store holds objects that are not live")
 
 var burst = scenario{
 	name:      "burst",
@@ -111,7 +114,12 @@ func runBurst(ctx context.Context, b *bench) error {
 			return err
 		}
 		r.CollectS = round(b.tally.quietFor().Seconds())
-		if err := f.checkStore(ctx); err != nil {
+		// The outputs of an attempt that did not commit go with a later sweep.
+		err := f.checkStore(ctx)
+		for errors.Is(err, errStray) && b.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
+			err = f.checkStore(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		r.StoreExact = true
@@ -261,7 +269,7 @@ func (f *backfill) checkStore(ctx context.Context) error {
 		return fmt.Errorf("%d live files are not in the store at their size, such as %s", len(live), missing)
 	}
 	if len(stray) > 0 {
-		return fmt.Errorf("the store holds %d objects that are not live, such as %s", len(stray), stray[0])
+		return fmt.Errorf("%w: %d, such as %s", errStray, len(stray), stray[0])
 	}
 	return nil
 }
