@@ -221,6 +221,14 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.commit(l, invalid, s.file(l, 1))
 			s.list(a)
 		},
+		"a copy with other drops hears of the sound one's commit": func(s *script) {
+			l := s.poll(s.ingest())
+			runs := []*tampv1.Run{s.output(l)}
+			s.version++
+			s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: runs, Drops: &tampv1.Drops{Overwritten: 1}}), alreadyCommitted)
+			s.now -= s.callTime
+			s.commit(l, alreadyCommitted, runs...)
+		},
 		"a zombie is a duplicate": func(s *script) {
 			old := s.poll(s.ingest())
 			s.idle(leaseTime + 900*time.Millisecond)

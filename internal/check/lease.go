@@ -157,7 +157,7 @@ func (c *Checker) resolveLife(l *lease) {
 func (l *lease) resolveResult() {
 	l.acknowledged.received = never
 	var guess *result
-	lost := false
+	lost, direct := false, false
 	for _, u := range l.uses {
 		r := u.result
 		if r != nil && r.first.sent == never {
@@ -169,8 +169,8 @@ func (l *lease) resolveResult() {
 			if u.received < l.acknowledged.received {
 				l.acknowledged, l.version = u.stamp, u.version
 			}
-			if r != nil && (l.result == nil || u.verdict == committed) {
-				l.result = r
+			if r != nil && !direct && (l.result == nil || u.verdict == committed || r.flaw == "") {
+				l.result, direct = r, u.verdict == committed
 			}
 		case r != nil && r.flaw == "" && (!u.answered() || u.verdict == tooOld):
 			if guess == nil || !guess.wasShown() {
@@ -179,7 +179,7 @@ func (l *lease) resolveResult() {
 		}
 	}
 	// "Already committed" speaks of the outputs alone, so it may answer a copy with other drops.
-	if guess != nil && (l.result == nil && !lost || l.result != nil && l.result.flaw != "" && l.result.sameOutputs(guess)) {
+	if guess != nil && !direct && (l.result == nil && !lost || l.result != nil && l.result.flaw != "" && l.result.sameOutputs(guess)) {
 		l.result = guess
 	}
 	l.certain = l.result != nil && (l.acknowledged.answered() || l.result.wasShown())
