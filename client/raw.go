@@ -66,7 +66,7 @@ func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error)
 		return nil, unknownError(ctx.Err(), nil)
 	}
 	answers := make(chan *tampv1.Answer, 1)
-	asked.answered = func(answer *tampv1.Answer) { answers <- answer }
+	asked.answered = c.session.handTo(answers)
 	c.session.ask(asked)
 	var answer *tampv1.Answer
 	select {
@@ -77,6 +77,7 @@ func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error)
 		}
 		answer = <-answers
 	}
+	c.session.woke()
 	if answer == nil {
 		return nil, answerError(nil)
 	}

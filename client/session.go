@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -14,6 +15,8 @@ const (
 	maxCallBytes = 3 << 20
 	// A frame takes no more calls once it has this much.
 	frameBytes = 512 << 10
+	// This many calls are worth a frame, whoever else may be about to ask.
+	fullFrameCalls = 128
 	// maxDeclined is how many polls one decline names.
 	maxDeclined = 10_000
 
@@ -59,6 +62,9 @@ type sending struct {
 type session struct {
 	client *Client
 	wake   chan struct{} // Tells the sender that there is work.
+	// waking counts goroutines that have been given an answer and have not run yet. The sender is woken by
+	// the last of them, so that what they ask next shares a frame. It waits for the scheduler, never for a merge.
+	waking atomic.Int64
 
 	mu      sync.Mutex
 	started bool
@@ -99,10 +105,24 @@ func (s *session) ask(calls ...*call) {
 }
 
 func (s *session) push(calls ...*call) {
-	if len(s.queue) == 0 {
+	s.queue = append(s.queue, calls...)
+	if s.waking.Load() == 0 || len(s.queue) >= fullFrameCalls {
 		s.signal()
 	}
-	s.queue = append(s.queue, calls...)
+}
+
+// handTo returns a callback that passes an answer to a goroutine, which must call woke once it has it.
+func (s *session) handTo(answers chan<- *tampv1.Answer) func(*tampv1.Answer) {
+	return func(answer *tampv1.Answer) {
+		s.waking.Add(1)
+		answers <- answer
+	}
+}
+
+func (s *session) woke() {
+	if s.waking.Add(-1) == 0 {
+		s.signal()
+	}
 }
 
 func (s *session) signal() {

@@ -33,7 +33,7 @@ type Slot struct {
 // invalid or refused has by then been released as failed. settled must not block.
 func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
 	s := &Slot{client: c, poll: pollCall(poll), settled: settled, answers: make(chan *tampv1.Answer, 1)}
-	s.deliver = func(answer *tampv1.Answer) { s.answers <- answer }
+	s.deliver = c.session.handTo(s.answers)
 	return s
 }
 
@@ -115,6 +115,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		}
 		answer = <-s.answers
 	}
+	session.woke()
 	if err := answerError(answer); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,8 +180,6 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 			return
 		case <-st.ping:
 		case <-s.wake:
-			// The first slot that a response woke has woken us. Let the others run, so that they share the frame.
-			runtime.Gosched()
 			frame := s.take(st)
 			if len(frame) == 0 {
 				continue
@@ -210,12 +207,14 @@ func (st *stream) receive(rpc sessionRPC) error {
 		}
 		st.heard.Store(true)
 		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])
+		s.waking.Add(1)
 		for _, a := range arrivals {
 			st.observe(a.sending, a.answer)
 			if a.final {
 				a.call.answered(a.answer)
 			}
 		}
+		s.woke()
 		clear(arrivals)
 
 		elsewhere := response.GetElsewhere()
