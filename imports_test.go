@@ -1,0 +1,147 @@
+package tamp
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/quarrystone/tamp/"
+
+// The core is made of step machines, so that a simulation runs the shipped code from a seed.
+// Each package may import those listed for it, and the messages.
+var core = map[string][]string{
+	"internal/catalog":  {},
+	"internal/dispatch": {"internal/catalog"},
+	"internal/batcher":  {"internal/catalog"},
+	"internal/recovery": {},
+	"internal/replica":  {"internal/recovery"},
+	"internal/shard":    {"internal/catalog", "internal/dispatch", "internal/batcher", "internal/replica", "internal/recovery"},
+	"internal/door":     {"internal/catalog"},
+}
+
+var messages = []string{"proto/tamp/v1", "internal/wire"}
+
+func under(importPath string, roots ...string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool { return importPath == root || strings.HasPrefix(importPath, root+"/") })
+}
+
+// impurities lists what in a file could make two runs from one seed differ.
+func impurities(files *token.FileSet, file *ast.File) []string {
+	var found []string
+	report := func(node ast.Node, what string) {
+		found = append(found, files.Position(node.Pos()).String()+": "+what)
+	}
+	imported := map[string]string{}
+	for _, spec := range file.Imports {
+		importPath, _ := strconv.Unquote(spec.Path.Value)
+		if importPath != "net/url" && under(importPath, "net", "os", "sync", "syscall", "context", "crypto/rand", "hash/maphash", "golang.org/x/sync", "golang.org/x/sys",
+			"google.golang.org/grpc", "github.com/cockroachdb/pebble") {
+			report(spec, "imports "+importPath)
+		}
+		name := path.Base(strings.TrimSuffix(importPath, "/v2"))
+		if spec.Name != nil {
+			name = spec.Name.Name
+		}
+		imported[name] = importPath
+	}
+	clock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+	seeded := []string{"New", "NewPCG", "NewChaCha8", "NewSource", "NewZipf", "Rand", "Source", "PCG", "ChaCha8", "Zipf"}
+	ast.Inspect(file, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			report(node, "starts a goroutine")
+		case *ast.ChanType:
+			report(node, "uses a channel")
+		case *ast.SelectorExpr:
+			owner, ok := node.X.(*ast.Ident)
+			switch {
+			case !ok:
+			case imported[owner.Name] == "time" && slices.Contains(clock, node.Sel.Name):
+				report(node, "reads the clock")
+			case under(imported[owner.Name], "math/rand") && !slices.Contains(seeded, node.Sel.Name):
+				report(node, "uses unseeded randomness")
+			}
+		}
+		return true
+	})
+	return found
+}
+
+func TestCoreIsPureAndImportsOnlyDownwards(t *testing.T) {
+	for dir, allowed := range core {
+		names, _ := filepath.Glob(dir + "/*.go")
+		if len(names) == 0 {
+			t.Errorf("%s has no Go files; update the list of core packages", dir)
+		}
+		for _, name := range names {
+			if strings.HasSuffix(name, "_test.go") {
+				continue
+			}
+			files := token.NewFileSet()
+			file, err := parser.ParseFile(files, name, nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, impurity := range impurities(files, file) {
+				t.Error(impurity)
+			}
+			for _, spec := range file.Imports {
+				importPath, _ := strconv.Unquote(spec.Path.Value)
+				if ours, ok := strings.CutPrefix(importPath, module); ok && !slices.Contains(allowed, ours) && !slices.Contains(messages, ours) {
+					t.Errorf("%s imports %s, which is not below it", name, ours)
+				}
+			}
+		}
+	}
+}
+
+func TestPurityCheckNoticesEachKind(t *testing.T) {
+	for source, want := range map[string]int{
+		`import "sync/atomic"`:                                    1,
+		`import "net"`:                                            1,
+		`import clock "time"; var t = clock.Now`:                  1,
+		`import "math/rand/v2"; var n = rand.IntN(3)`:             1,
+		`func f() { go f() }`:                                     1,
+		`var c chan int`:                                          1,
+		`import "time"; var d = time.Second`:                      0,
+		`import "math/rand/v2"; var r = rand.New(rand.NewPCG(1))`: 0,
+	} {
+		files := token.NewFileSet()
+		file, err := parser.ParseFile(files, "p.go", "package p; "+source, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := impurities(files, file); len(got) != want {
+			t.Errorf("%s: found %q, want %d", source, got, want)
+		}
+	}
+}
+
+func TestPackagesLinkOnlyWhatTheyNeed(t *testing.T) {
+	heavy := []string{"go.etcd.io/raft", "github.com/cockroachdb/pebble", "github.com/versity/versitygw", "github.com/minio/minio-go"}
+	for pkg, forbidden := range map[string][]string{
+		"./client": heavy,
+		"./worker": heavy,
+		// The coordinator never opens a data file.
+		"./internal/server": {module + "format", module + "worker"},
+		"./cmd/tamp":        {module + "internal/sim", module + "internal/lab"},
+	} {
+		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", pkg).CombinedOutput()
+		if err != nil {
+			t.Fatalf("go list %s: %v\n%s", pkg, err, out)
+		}
+		for dependency := range strings.FieldsSeq(string(out)) {
+			if under(dependency, forbidden...) {
+				t.Errorf("%s links %s", pkg, dependency)
+			}
+		}
+	}
+}
