@@ -71,6 +71,15 @@ type upload struct {
 	ingests []*client.Ingest
 }
 
+// sstables is that format under a run's own name, so that only the run's workers get its jobs.
+type sstables string
+
+func (s sstables) Name() string { return string(s) }
+
+func (sstables) Codec(table *tampv1.TableSpec) (format.Codec, error) {
+	return sstable.Format.Codec(table)
+}
+
 func openStore(config *tampv1.Store, keys local.Credentials) (*s3store.Store, error) {
 	if keys == (local.Credentials{}) {
 		return s3store.Open(config)
@@ -147,7 +156,7 @@ func (f *backfill) upload(ctx context.Context, i int) error {
 
 // writeRuns brings an upload up to n runs.
 func (f *backfill) writeRuns(ctx context.Context, u *upload, ingest *client.Ingest, n int) error {
-	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstable.Format)
+	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstables(f.name))
 	if err != nil {
 		return err
 	}

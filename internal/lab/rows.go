@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrystone/tamp/format"
-	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -62,7 +61,7 @@ func (f *backfill) checkRows(ctx context.Context) (uint64, error) {
 		}
 		want := f.survivors(t, window)
 		found.Add(uint64(len(want)))
-		err = format.Scan(ctx, f.store, sstable.Format, listing.GetTable().GetSpec(), listing.GetRuns(), func(_ *tampv1.Run, row *format.Row) error {
+		err = format.Scan(ctx, f.store, sstables(f.name), listing.GetTable().GetSpec(), listing.GetRuns(), func(_ *tampv1.Run, row *format.Row) error {
 			if len(want) == 0 || !bytes.Equal(row.Key, want[0].Key) || !bytes.Equal(row.Value, want[0].Value) {
 				return fmt.Errorf("found key %x with value %x, where the next row should be %x", row.Key, row.Value, keyAndValue(want))
 			}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
-	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -76,7 +75,7 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 	})
 	var err error
 	if spec.Store != nil {
-		w.merger = format.Merger(sstable.Format)
+		w.merger = format.Merger(sstables(spec.Format))
 		if w.config.Store, err = openStore(spec.Store, spec.Credentials); err != nil {
 			return nil, err
 		}
