@@ -45,10 +45,10 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 }
 
 type configSetCmd struct {
-	settingFlags
-	StoreEndpoint string `placeholder:"URL" help:"The S3 server's new address. No file is moved. Restart the workers afterwards."`
-	StoreRegion   string `placeholder:"NAME" help:"The bucket's region."`
-	Bucket        string `placeholder:"NAME" commandLineOnly:"" help:"The bucket that the files are now in."`
+	settingFlags  `group:"Changes"`
+	StoreEndpoint string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. No file is moved. Restart the workers afterwards."`
+	StoreRegion   string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
+	Bucket        string `group:"Changes" placeholder:"NAME" help:"The bucket that the files are now in."`
 	connectFlags
 	jsonFlag
 }

@@ -128,7 +128,11 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 		return err
 	}
 	defer cl.Close()
-	_, node, err := findNode(ctx, cl, nodes, isMember)
+	// A node that is cut off or recovering may have old settings, so it is the second choice.
+	_, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady)
+	if err != nil {
+		_, node, err = findNode(ctx, cl, nodes, isMember)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/quarrystone/tamp/internal/demo"
 )
@@ -12,9 +15,13 @@ type demoCmd struct {
 }
 
 func (c *demoCmd) Run(ctx context.Context, out *console) error {
+	outliveReader()
 	jobs := int(c.Jobs)
 	if jobs == 0 {
 		jobs = min(400*runtime.GOMAXPROCS(0), 4000)
 	}
 	return demo.Run(ctx, jobs, out.stdout)
 }
+
+// outliveReader lets a command clean up even if its output goes to a program that has quit, such as head.
+func outliveReader() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

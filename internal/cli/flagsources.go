@@ -16,8 +16,11 @@ import (
 
 const variablePrefix = "TAMP_"
 
-// A flag with this tag confirms or aims one action, so only the command line may set it.
-const commandLineOnly = "commandLineOnly"
+// settable is false for a flag that confirms, aims or spells out one action, which has the tag commandLineOnly
+// or is in the group Changes. A variable left over from another command must not set it.
+func settable(flag *kong.Flag) bool {
+	return flag.Name != "help" && !flag.Tag.Has("commandLineOnly") && (flag.Group == nil || flag.Group.Key != "Changes")
+}
 
 type sourcedValue struct{ text, source string }
 
@@ -52,7 +55,7 @@ func addFlagSources(parsed *kong.Context, stderr io.Writer) error {
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		value, ok := values[flag.Name]
-		if !ok || flag.Tag.Has(commandLineOnly) {
+		if !ok || !settable(flag) {
 			return nil, nil
 		}
 		// Parsed here as well as by kong, so that the error can say where the value came from.
@@ -102,7 +105,7 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 func settableFlags(node *kong.Node) []string {
 	var names []string
 	for _, flag := range node.Flags {
-		if flag.Name != "help" && !flag.Tag.Has(commandLineOnly) {
+		if settable(flag) {
 			names = append(names, flag.Name)
 		}
 	}

@@ -28,18 +28,18 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	missing := waitingFor(status)
-	if missing == "" {
-		return fmt.Errorf("node %s waits for no member, so there is nothing to override; see \"tamp status\"", c.Address)
+	recovery := describeRecovery(status)
+	if recovery == "" {
+		return fmt.Errorf("node %s is not recovering, so there is nothing to override; see \"tamp status\"", c.Address)
 	}
 	if !c.AcceptDataLoss {
-		return fmt.Errorf("nothing was changed. Node %s is waiting for %s, because it cannot tell whether its disk is up to date.\n"+
-			"The safe way on is to start %[2]s. If that is impossible, repeat this with --accept-data-loss:\n"+
-			"changes that were acknowledged may be lost, and every open lease ends", c.Address, missing)
+		return fmt.Errorf("nothing was changed. Node %s %s.\n"+
+			"An override may lose changes that were acknowledged, and ends every open lease. If there is no other way, add --accept-data-loss",
+			c.Address, recovery)
 	}
 	if _, err := cl.Override(ctx, c.Address); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stdout, "Node %s goes on without %s. Follow it with \"tamp status\".\n", printable(c.Address), printable(missing))
+	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
 	return nil
 }

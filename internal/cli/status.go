@@ -107,8 +107,8 @@ func gatherStatus(ctx context.Context, cl *client.Client, genesis *tampv1.Genesi
 		}
 		s.Ready = s.Ready || node.Ready
 		s.Totals.IdleSlots += node.WaitingSlots
-		if missing := waitingFor(node); missing != "" {
-			warn("%s is recovering, and waits for %s. Start that, or see \"tamp node override --help\".", member.Name, missing)
+		if recovery := describeRecovery(node); recovery != "" {
+			warn("%s %s.", member.Name, recovery)
 		}
 		for _, shard := range node.Shards {
 			if shard.AppliedIndex >= shards[shard.Shard].GetAppliedIndex() {
@@ -190,13 +190,24 @@ func describeReplicas(node *tampv1.NodeStatus) string {
 	return strings.Join(states, ", ")
 }
 
-// waitingFor names the members that a recovering node has not heard from.
-func waitingFor(node *tampv1.NodeStatus) string {
-	var names []string
-	for _, member := range node.GetGenesis().GetMembers() {
+// describeRecovery completes a sentence about a node, or is empty if none of its replicas is recovering.
+func describeRecovery(node *tampv1.NodeStatus) string {
+	i := slices.IndexFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING })
+	if i < 0 {
+		return ""
+	}
+	var missing []string
+	for _, member := range node.Genesis.Members {
 		if slices.ContainsFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return slices.Contains(s.WaitingFor, member.Id) }) {
-			names = append(names, member.Name)
+			missing = append(missing, member.Name)
 		}
 	}
-	return strings.Join(names, " and ")
+	text := "is recovering"
+	if len(missing) > 0 {
+		text += ", and waits for " + strings.Join(missing, " and ")
+	}
+	if shard := node.Shards[i]; shard.Recovery != "" {
+		text += fmt.Sprintf(". Shard %d: %s", shard.Shard, shard.Recovery)
+	}
+	return text
 }

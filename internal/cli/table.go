@@ -162,9 +162,9 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 
 type tableAlterCmd struct {
 	tableArg
-	policyFlags
-	Merging  *string `enum:"on,paused" placeholder:"on|paused" commandLineOnly:"" help:"Pause or resume the granting of the table's jobs."`
-	Deleting *string `enum:"on,paused" placeholder:"on|paused" commandLineOnly:"" help:"Pause or resume the deleting of its replaced files."`
+	policyFlags `group:"Changes"`
+	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
+	Deleting    *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the deleting of its replaced files."`
 	connectFlags
 	jsonFlag
 }

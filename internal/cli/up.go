@@ -28,6 +28,7 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 	if err := c.checkPorts(); err != nil {
 		return err
 	}
+	outliveReader()
 	keys, err := keepKeys(c.Data)
 	if err != nil {
 		return err

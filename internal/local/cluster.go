@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -93,7 +94,7 @@ type Cluster struct {
 
 	config     Config
 	executable string
-	ports      []*os.File
+	held       []*os.File // The folder's lock, and the ports.
 	closed     atomic.Bool
 
 	mu        sync.Mutex
@@ -138,6 +139,15 @@ func (c *Cluster) layOut() (err error) {
 	if err := os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700); err != nil {
 		return err
 	}
+	// First of all, because Close would remove the sync markers of another cluster in this folder.
+	lock, err := os.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	c.held = append(c.held, lock)
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("cannot lock %s (%w): stop the cluster that is running in it, or choose another folder", c.Dir, err)
+	}
 	for i := range cmp.Or(c.config.Nodes, 3) {
 		name := "n" + strconv.Itoa(i+1)
 		node, err := c.addListener(name, i, []string{"server", "--name", name, "--marker-dir", c.MarkerDir(i)})
@@ -173,7 +183,7 @@ func (c *Cluster) addListener(name string, index int, args []string) (*Process, 
 		return nil, err
 	}
 	if socket != nil {
-		c.ports = append(c.ports, socket)
+		c.held = append(c.held, socket)
 	}
 	dataDir := filepath.Join(c.Dir, name)
 	p := c.add(name, append(args, "--data", dataDir, "--listen", address))
@@ -336,14 +346,14 @@ func (c *Cluster) Close() error {
 	if c.Client != nil {
 		errs = append(errs, c.Client.Close())
 	}
-	for _, socket := range c.ports {
-		errs = append(errs, socket.Close())
-	}
 	for i := range c.Nodes {
 		errs = append(errs, os.RemoveAll(c.MarkerDir(i)))
 	}
 	if c.config.Dir == "" && c.Dir != "" {
 		errs = append(errs, os.RemoveAll(c.Dir))
+	}
+	for _, file := range c.held {
+		errs = append(errs, file.Close())
 	}
 	return errors.Join(errs...)
 }

@@ -37,6 +37,12 @@ func TestNodeKeepsItsAddressThroughFaultsAndCloseLeavesNothing(t *testing.T) {
 	defer cluster.Close()
 	node := cluster.Nodes[0]
 
+	if _, err := local.Start(ctx, local.Config{Dir: cluster.Dir}); err == nil || !strings.Contains(err.Error(), "cannot lock") {
+		t.Errorf("a second cluster in the same folder: %v", err)
+	}
+	_, err = os.Stat(cluster.MarkerDir(0))
+	must(t, err)
+
 	node.Kill()
 	if _, err := net.Dial("tcp", node.Address); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("dialling a dead node: %v, want a refusal", err)
