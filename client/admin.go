@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
+	"google.golang.org/protobuf/proto"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,7 +26,16 @@ func (c *Client) GetTable(ctx context.Context, table string) (*tampv1.Table, err
 }
 
 // AlterTable changes a table's policy, or pauses or resumes its merging or deleting.
+// If the request has no id, it applies to the table as it is now.
 func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	if request.GetId() == 0 {
+		table, err := c.GetTable(ctx, request.GetTable())
+		if err != nil {
+			return nil, err
+		}
+		request = proto.CloneOf(request)
+		request.Id, request.Revision = table.GetId(), table.GetRevision()
+	}
 	return unary(ctx, c, tampv1.TampClient.AlterTable, request)
 }
 

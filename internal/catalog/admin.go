@@ -74,14 +74,23 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
+	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy()})
+	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
+	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
+		if proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused {
+			return &wire.Outcome{Table: t.Info()}
+		}
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
+	}
 	c.touch(t)
+	t.revision++
 	if req.GetPolicy() != nil {
-		t.spec = overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy()})
+		t.spec = spec
 		size, pairs := t.measure()
 		c.setSize(t, size, pairs)
 	}
-	t.mergingPaused = *cmp.Or(req.MergingPaused, &t.mergingPaused)
-	t.deletingPaused = *cmp.Or(req.DeletingPaused, &t.deletingPaused)
+	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
 	}
@@ -175,6 +184,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	for t := range c.TablesAfter(0) {
 		c.touch(t)
 		t.deletingPaused = !t.dropped
+		t.revision++
 	}
 	return &wire.Outcome{}
 }

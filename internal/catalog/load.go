@@ -58,6 +58,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t := c.addTable(c.tableID(c.lastTable), h.GetSpec())
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
+	t.revision = h.GetRevision()
 	if !t.dropped {
 		c.name(t)
 	}

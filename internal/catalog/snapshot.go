@@ -124,7 +124,7 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 func (w *snapshotWriter) table(im *Image) {
 	header := &wire.TableHeader{
 		Spec: im.spec, Version: im.version, LastPosition: im.lastPosition,
-		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused,
+		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
 	}
 	im.producers.Scan(func(name string, sequence uint64) bool {

@@ -24,6 +24,7 @@ type tableState struct {
 	folder
 	spec           *tampv1.TableSpec // Replaced, never changed.
 	version        uint64
+	revision       uint64
 	lastPosition   uint64
 	dropped        bool
 	mergingPaused  bool
@@ -100,7 +101,7 @@ func (t *tableState) Info() *tampv1.Table {
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
-		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused,
+		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Revision: t.revision,
 	}
 }
 

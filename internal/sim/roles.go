@@ -247,11 +247,11 @@ func (c *client) list(name string) {
 // An operator makes the tables, and then cancels jobs, pauses tables and drops them, one call at a time.
 type operator struct {
 	*client
-	ids map[string]uint64
+	tables map[string]*tampv1.Table
 }
 
 func startOperator(c *client) {
-	o := &operator{c, map[string]uint64{}}
+	o := &operator{c, map[string]*tampv1.Table{}}
 	c.weather.operating = len(c.plan.tables)
 	for _, spec := range c.plan.tables {
 		o.create(spec)
@@ -277,10 +277,7 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 func (o *operator) create(spec *tampv1.TableSpec) {
 	request := &tampv1.CreateTableRequest{Spec: spec}
 	o.ask(&check.Admin{Request: &check.Admin_Create{Create: request}}, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: request}}, func(outcome *wire.Outcome) {
-		if outcome.GetTable() == nil {
-			o.fail("creating a table: %v", outcome)
-		}
-		o.ids[spec.GetName()] = outcome.GetTable().GetId()
+		o.expect(outcome)
 		o.weather.operating--
 	})
 }
@@ -314,14 +311,26 @@ func (o *operator) cancel(spec *tampv1.TableSpec) {
 	})
 }
 
+// alter names the revision that it changes, as package client does.
 func (o *operator) alter(request *tampv1.AlterTableRequest, done func()) {
-	o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: request}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(*wire.Outcome) { done() })
+	table := o.tables[request.GetTable()]
+	request.Id, request.Revision = table.GetId(), table.GetRevision()
+	o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: request}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(outcome *wire.Outcome) {
+		o.expect(outcome)
+		done()
+	})
+}
+
+func (o *operator) expect(outcome *wire.Outcome) {
+	if outcome.GetTable() == nil {
+		o.fail("the only operator is refused: %v", outcome)
+	}
+	o.tables[outcome.GetTable().GetSpec().GetName()] = outcome.GetTable()
 }
 
 func (o *operator) pause(spec *tampv1.TableSpec) {
 	o.reach("table paused")
 	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(true), DeletingPaused: new(o.oneIn(2))}, func() {
-		// A copy of the pause that a storm holds back could undo the resume, as it could for a real operator.
 		o.after(o.between(0, 2*time.Second), func() { o.resume(spec) })
 	})
 }
@@ -332,7 +341,7 @@ func (o *operator) resume(spec *tampv1.TableSpec) {
 
 // replace drops a table and makes another of the same name.
 func (o *operator) replace(spec *tampv1.TableSpec) {
-	request := &tampv1.DropTableRequest{Table: spec.GetName(), Id: o.ids[spec.GetName()]}
+	request := &tampv1.DropTableRequest{Table: spec.GetName(), Id: o.tables[spec.GetName()].GetId()}
 	o.dropped[request.GetId()] = true
 	o.ask(&check.Admin{Request: &check.Admin_Drop{Drop: request}}, &wire.Command{Op: &wire.Command_DropTable{DropTable: request}}, func(*wire.Outcome) {
 		o.reach("table dropped")

@@ -292,6 +292,7 @@ type TableHeader struct {
 	Producers      []*Producer            `protobuf:"bytes,7,rep,name=producers,proto3" json:"producers,omitempty"`
 	Collected      uint64                 `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	Held           []*HeldGarbage         `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
+	Revision       uint64                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -387,6 +388,13 @@ func (x *TableHeader) GetHeld() []*HeldGarbage {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *TableHeader) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type Producer struct {
@@ -993,7 +1001,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xdb\x02\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xf7\x02\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1003,7 +1011,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\x06 \x01(\bR\x0edeletingPaused\x121\n" +
 	"\tproducers\x18\a \x03(\v2\x13.tamp.wire.ProducerR\tproducers\x12\x1c\n" +
 	"\tcollected\x18\b \x01(\x04R\tcollected\x12*\n" +
-	"\x04held\x18\t \x03(\v2\x16.tamp.wire.HeldGarbageR\x04held\":\n" +
+	"\x04held\x18\t \x03(\v2\x16.tamp.wire.HeldGarbageR\x04held\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\":\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"=\n" +

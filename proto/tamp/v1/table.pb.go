@@ -253,8 +253,10 @@ type Table struct {
 	Jobs           uint64 `protobuf:"varint,11,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	MergingPaused  bool   `protobuf:"varint,12,opt,name=merging_paused,json=mergingPaused,proto3" json:"merging_paused,omitempty"`
 	DeletingPaused bool   `protobuf:"varint,13,opt,name=deleting_paused,json=deletingPaused,proto3" json:"deleting_paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rises each time the policy or the pauses are set.
+	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -376,6 +378,13 @@ func (x *Table) GetDeletingPaused() bool {
 		return x.DeletingPaused
 	}
 	return false
+}
+
+func (x *Table) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // An immutable object in the store.
@@ -565,7 +574,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xf8\x02\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\x94\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -581,7 +590,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	" \x01(\x04R\theldFiles\x12\x12\n" +
 	"\x04jobs\x18\v \x01(\x04R\x04jobs\x12%\n" +
 	"\x0emerging_paused\x18\f \x01(\bR\rmergingPaused\x12'\n" +
-	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\"\xb2\x01\n" +
+	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"\xb2\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
