@@ -169,6 +169,9 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	if t == nil {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
+	if req.GetIncarnation() != c.Incarnation() {
+		return &wire.Outcome{}
+	}
 	c.touch(t)
 	if head, ok := t.garbageHead(); ok {
 		c.dueGarbage.Delete(head)
@@ -201,9 +204,10 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 // Garbage is a table's view for the collector. What it yields is never needed again, however long
 // the collector takes to act: time only rises, and a new pin covers only files that are still live.
 type Garbage struct {
-	image     *Image
-	timeMs    int64
-	oldestPin uint64
+	image       *Image
+	incarnation uint32
+	timeMs      int64
+	oldestPin   uint64
 }
 
 // A Removal is the files that one change removed from a table.
@@ -216,7 +220,7 @@ type Removal struct {
 }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	g := &Garbage{image: t.Image(), timeMs: c.timeMs, oldestPin: math.MaxUint64}
+	g := &Garbage{image: t.Image(), incarnation: c.Incarnation(), timeMs: c.timeMs, oldestPin: math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
 		g.oldestPin = pin
 	}
@@ -257,6 +261,9 @@ func (c *Catalog) HeldGarbage() []*Garbage {
 
 // Table returns the table's id.
 func (g *Garbage) Table() uint64 { return g.image.table }
+
+// Incarnation returns the one in which the removals have these numbers.
+func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }

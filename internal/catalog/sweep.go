@@ -35,6 +35,18 @@ func (c *Catalog) TakeSuspects() []uint64 {
 	return tables
 }
 
+// Closed reports whether a path's token was issued and is closed, so that nothing may be written there.
+func (s *Sweep) Closed(path string) bool {
+	_, closed := s.parse(path)
+	return closed
+}
+
+func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
+	n, ok := ParsePath(s.root, path)
+	issued := ok && n.Incarnation == s.incarnation && n.Counter > 0 && n.Counter <= s.lastCounter
+	return n, issued && s.images[n.Table] != nil && !s.open[n.Counter]
+}
+
 // Orphans returns the paths that nothing can ever need: their token was issued and is closed, and
 // they are neither live nor waiting as garbage. It reads through each table that the paths name.
 func (s *Sweep) Orphans(paths []string) []string {
@@ -47,12 +59,10 @@ func (s *Sweep) Orphans(paths []string) []string {
 	keys := make([]key, len(paths))
 	tables := map[uint64]*Image{}
 	for i, path := range paths {
-		n, ok := ParsePath(s.root, path)
-		issued := ok && n.Incarnation == s.incarnation && n.Counter > 0 && n.Counter <= s.lastCounter
-		if image := s.images[n.Table]; issued && image != nil && !s.open[n.Counter] {
+		if n, closed := s.parse(path); closed {
 			keys[i] = key{n.Table, origin{n.Incarnation, n.Counter}, n.Name}
 			candidates[keys[i]] = true
-			tables[n.Table] = image
+			tables[n.Table] = s.images[n.Table]
 		}
 	}
 	for id, image := range tables {

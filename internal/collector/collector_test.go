@@ -258,6 +258,18 @@ func TestANewIncarnationLeavesOlderObjectsAlone(t *testing.T) {
 	})
 }
 
+func TestAReportFromBeforeAnOverrideIsIgnored(t *testing.T) {
+	inWorld(t, func(w *world) {
+		// In the history that was lost, the table's first record was deleted.
+		stale := &wire.Collected{Table: w.info("t").Id, Through: 1, Incarnation: 0xa1}
+		w.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 0xc3}}})
+		w.ingest("t", 2)
+		w.merge("t")
+		w.apply(&wire.Command{Op: &wire.Command_Collected{Collected: stale}})
+		w.wantGarbage("t", 2, 0)
+	})
+}
+
 func TestAPausedCollectorDoesNoHarmAfterAFailover(t *testing.T) {
 	inWorld(t, func(w *world) {
 		resume := make(chan struct{})
@@ -288,7 +300,11 @@ func TestOnlyClosedTokensLoseTheirMultipartUploads(t *testing.T) {
 	inWorld(t, func(w *world) {
 		open, closed := w.beginIngest("t"), w.beginIngest("t")
 		keep := []s3store.Multipart{{Path: open.prefix + "0", ID: "a"}, {Path: "someone/else", ID: "b"}}
-		w.with(func() { w.uploads = append(slices.Clone(keep), s3store.Multipart{Path: closed.prefix + "0", ID: "c"}) })
+		// The first try at a file that was then uploaded again and committed.
+		retried := s3store.Multipart{Path: w.ingest("t", 1)[0], ID: "d"}
+		w.with(func() {
+			w.uploads = append(slices.Clone(keep), s3store.Multipart{Path: closed.prefix + "0", ID: "c"}, retried)
+		})
 		w.release(closed)
 		time.Sleep(3 * time.Second)
 		w.with(func() {

@@ -117,9 +117,8 @@ func (c *collector) abortUploads(ctx context.Context, store Store, root, folder 
 	if err != nil {
 		return err
 	}
-	orphans := sweep.Orphans(seen.paths)
 	for _, upload := range uploads {
-		if slices.Contains(orphans, upload.Path) {
+		if sweep.Closed(upload.Path) {
 			err = cmp.Or(err, store.AbortMultipart(ctx, upload))
 		}
 	}

@@ -111,7 +111,7 @@ func (r *Round) Reports(undeleted map[string]error) []*wire.Collected {
 			continue
 		}
 		if len(reports) == 0 || reports[len(reports)-1].Table != rm.table.Table() {
-			reports = append(reports, &wire.Collected{Table: rm.table.Table()})
+			reports = append(reports, &wire.Collected{Table: rm.table.Table(), Incarnation: rm.table.Incarnation()})
 		}
 		report := reports[len(reports)-1]
 		if r.retry {

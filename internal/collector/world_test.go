@@ -106,7 +106,9 @@ func (b *bucket) ListMultiparts(context.Context, string) (uploads []s3store.Mult
 }
 
 func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) error {
-	return b.request(func() { b.uploads = slices.DeleteFunc(b.uploads, func(u s3store.Multipart) bool { return u == upload }) })
+	return b.request(func() {
+		b.uploads = slices.DeleteFunc(b.uploads, func(u s3store.Multipart) bool { return u == upload })
+	})
 }
 
 func (b *bucket) Close() {}

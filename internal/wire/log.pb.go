@@ -689,10 +689,12 @@ type Collected struct {
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The records up to this one are deleted, apart from those in hold.
 	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	// Records whose job's outputs are missing from the store.
+	// Records whose job's outputs are missing from the store, or whose files it would not delete.
 	Hold []uint64 `protobuf:"varint,3,rep,packed,name=hold,proto3" json:"hold,omitempty"`
 	// Records that were held and are now deleted.
-	Freed         []uint64 `protobuf:"varint,4,rep,packed,name=freed,proto3" json:"freed,omitempty"`
+	Freed []uint64 `protobuf:"varint,4,rep,packed,name=freed,proto3" json:"freed,omitempty"`
+	// The report is ignored in any other: after a loss of history, the numbers may name other records.
+	Incarnation   uint32 `protobuf:"fixed32,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Collected) GetFreed() []uint64 {
 		return x.Freed
 	}
 	return nil
+}
+
+func (x *Collected) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // Closes every lease, starts a new incarnation and turns deleting off.
@@ -852,12 +861,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
 	"quarantine\x18\x02 \x01(\x04R\n" +
-	"quarantine\"e\n" +
+	"quarantine\"\x87\x01\n" +
 	"\tCollected\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04hold\x18\x03 \x03(\x04R\x04hold\x12\x14\n" +
-	"\x05freed\x18\x04 \x03(\x04R\x05freed\"/\n" +
+	"\x05freed\x18\x04 \x03(\x04R\x05freed\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"/\n" +
 	"\vReincarnate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnationB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
