@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -55,6 +57,10 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 
 // Init implements tampv1.TampServer.
 func (s *Service) Init(_ context.Context, req *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
+	// Unlike the codec, this checks that strings are UTF-8. Every status repeats the genesis.
+	if _, err := proto.Marshal(req); err != nil {
+		return nil, badRequest(err)
+	}
 	if err := checkStore(req.GetGenesis().GetSettings().GetStore()); err != nil {
 		return nil, err
 	}
@@ -120,7 +126,7 @@ func (s *Service) route(cmd *wire.Command) (call door.Call, shards uint32, err e
 
 // perform returns the first call's outcome, unless any was refused.
 func (s *Service) perform(ctx context.Context, calls ...door.Call) (*wire.Outcome, error) {
-	outcomes, err := s.exchange(ctx, calls)
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ var errNoLeader = status.Error(codes.Unavailable,
 
 // exchange takes calls through a session of their own. Their ids are their indexes, and so are those of
 // the outcomes.
-func (s *Service) exchange(ctx context.Context, calls []door.Call) ([]*wire.Outcome, error) {
+func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call) ([]*wire.Outcome, error) {
 	var (
 		mu        sync.Mutex
 		outcomes  = make([]*wire.Outcome, len(calls))
@@ -36,11 +36,11 @@ func (s *Service) exchange(ctx context.Context, calls []door.Call) ([]*wire.Outc
 		abandoned bool
 		done      = make(chan struct{}, 1)
 	)
-	session, err := s.node.OpenSession(rand.Uint64()|1, ownerOf(ctx), func(delivered []*wire.Outcome, noLeader bool) {
+	session, err := s.node.OpenSession(rand.Uint64()|1, owner, func(delivered []*wire.Outcome, noLeader bool) {
 		mu.Lock()
 		defer mu.Unlock()
 		if abandoned {
-			s.handBack(delivered)
+			s.handBack(owner, delivered)
 			return
 		}
 		for _, o := range delivered {
@@ -79,13 +79,13 @@ func (s *Service) exchange(ctx context.Context, calls []door.Call) ([]*wire.Outc
 	mu.Lock()
 	defer mu.Unlock()
 	abandoned = true
-	s.handBack(outcomes)
+	s.handBack(owner, outcomes)
 	return nil, err
 }
 
 // handBack releases the grants among outcomes that no client will see, so that their jobs need not
 // wait for the lease to end. It does not block.
-func (s *Service) handBack(outcomes []*wire.Outcome) {
+func (s *Service) handBack(owner uint64, outcomes []*wire.Outcome) {
 	var releases []door.Call
 	for _, o := range outcomes {
 		if o.GetLease().GetJob() == nil {
@@ -104,6 +104,6 @@ func (s *Service) handBack(outcomes []*wire.Outcome) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), handBackLimit)
 		defer cancel()
-		_, _ = s.exchange(ctx, releases)
+		_, _ = s.exchange(ctx, owner, releases)
 	}()
 }

@@ -56,7 +56,7 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if refusal != nil {
 		return nil, statusOfRefusal(refusal)
 	}
-	outcomes, err := s.exchange(ctx, []door.Call{call})
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
 	if err != nil {
 		return nil, err
 	}

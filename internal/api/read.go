@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -96,7 +98,7 @@ func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_L
 func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, send func(*tampv1.ListTablesResponse) error) error {
 	var after uint64
 	// A replica only moves forward, so one linearizable visit covers the later ones.
-	for visit, more := s.node.Read, true; more; visit = s.node.Inspect {
+	for visit, more := s.readShard, true; more; visit = s.node.Inspect {
 		part := &tampv1.ListTablesResponse{}
 		err := visit(ctx, shard, func(c *catalog.Catalog) {
 			seen, size := 0, 0
@@ -129,41 +131,68 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 	if req.Limit > maxJobs {
 		return nil, badRequest(fmt.Errorf("the limit is %d jobs, and may be at most %d", req.Limit, maxJobs))
 	}
-	limit, size := int(cmp.Or(req.Limit, defaultJobs)), 0
-	resp := &tampv1.ListJobsResponse{}
-	add := func(part *tampv1.ListJobsResponse) error {
-		resp.More = resp.More || part.More
-		for _, job := range part.Jobs {
-			if size += job.SizeVT(); len(resp.Jobs) == limit || size > maxJobsBytes && len(resp.Jobs) > 0 {
-				resp.More = true
-				break
+	list := jobList{limit: int(cmp.Or(req.Limit, defaultJobs))}
+	r := read[tampv1.ListJobsResponse]{
+		method: tampv1.Tamp_ListJobs_FullMethodName, request: req,
+		local: func(shard uint32) (err error) {
+			part := &tampv1.ListJobsResponse{}
+			describe := func(c *catalog.Catalog, t *catalog.Table) {
+				part.Jobs, part.More = c.Jobs(t, req.Failing, list.limit-len(list.Jobs))
 			}
-			resp.Jobs = append(resp.Jobs, job)
-		}
-		return nil
+			if req.Table != "" {
+				err = s.withTable(ctx, shard, req.Table, describe)
+			} else {
+				err = statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) }))
+			}
+			list.add(part)
+			return err
+		},
+		send: func(part *tampv1.ListJobsResponse) error { list.add(part); return nil },
 	}
-	list := func(c *catalog.Catalog, t *catalog.Table) {
-		jobs, more := c.Jobs(t, req.Failing, limit-len(resp.Jobs))
-		_ = add(&tampv1.ListJobsResponse{Jobs: jobs, More: more})
-	}
-	r := read[tampv1.ListJobsResponse]{method: tampv1.Tamp_ListJobs_FullMethodName, request: req, send: add}
 	if req.Table != "" {
-		r.local = func(shard uint32) error { return s.withTable(ctx, shard, req.Table, list) }
-		return resp, r.ofTable(ctx, s, req.Table)
+		return &list.ListJobsResponse, r.ofTable(ctx, s, req.Table)
 	}
-	r.local = func(shard uint32) error {
-		return statusOfFault(s.node.Read(ctx, shard, func(c *catalog.Catalog) { list(c, nil) }))
-	}
-	return resp, r.ofAllShards(ctx, s)
+	return &list.ListJobsResponse, r.ofAllShards(ctx, s)
 }
 
-// withTable runs f on the shard's loop, once this replica has everything acknowledged so far.
+// jobList joins the shards' answers, up to a count and a size.
+type jobList struct {
+	tampv1.ListJobsResponse
+	limit, bytes int
+}
+
+func (l *jobList) add(part *tampv1.ListJobsResponse) {
+	l.More = l.More || part.More
+	for _, job := range part.Jobs {
+		if l.bytes += job.SizeVT(); len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
+			l.More = true
+			return
+		}
+		l.Jobs = append(l.Jobs, job)
+	}
+}
+
+// readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
+func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	if s.node.Ready() {
+		return s.node.Read(ctx, shard, f)
+	}
+	brief, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	err := s.node.Read(brief, shard, f)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return replica.ErrNoLeader
+	}
+	return err
+}
+
+// withTable is readShard for a table that must exist.
 func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Catalog, *catalog.Table)) error {
 	if err := catalog.CheckTableName(name); err != nil {
 		return badRequest(err)
 	}
 	found := false
-	err := s.node.Read(ctx, shard, func(c *catalog.Catalog) {
+	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 		if t := c.Table(name); t != nil {
 			found = true
 			f(c, t)

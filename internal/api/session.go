@@ -33,6 +33,7 @@ type session struct {
 	service *Service
 	stream  tampv1.Tamp_SessionServer
 	shards  uint32
+	owner   uint64
 	door    *node.Session
 	// Each holds at most one signal: the writer has work; the reader may have room.
 	work, room chan struct{}
@@ -87,11 +88,11 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
 	}
 	se := &session{
-		service: s, stream: stream, shards: genesis.Shards,
+		service: s, stream: stream, shards: genesis.Shards, owner: ownerOf(stream.Context()),
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		open: make(map[uint64]weight),
 	}
-	if se.door, err = s.node.OpenSession(first.Session, ownerOf(stream.Context()), se.deliver); err != nil {
+	if se.door, err = s.node.OpenSession(first.Session, se.owner, se.deliver); err != nil {
 		return statusOfFault(err)
 	}
 	defer se.close()
@@ -205,7 +206,7 @@ func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
 	}
 	se.mu.Unlock()
 	if closed {
-		se.service.handBack(outcomes)
+		se.service.handBack(se.owner, outcomes)
 	}
 	signal(se.work)
 }
@@ -269,7 +270,7 @@ func (se *session) send(batch *queue) error {
 			}
 		}
 		if err := se.stream.Send(resp); err != nil {
-			se.service.handBack(unsent)
+			se.service.handBack(se.owner, unsent)
 			return err
 		}
 		if next == nil {
@@ -285,7 +286,7 @@ func (se *session) close() {
 	unsent := se.queued.outcomes
 	se.queued = queue{}
 	se.mu.Unlock()
-	se.service.handBack(unsent)
+	se.service.handBack(se.owner, unsent)
 }
 
 func signal(c chan<- struct{}) {
