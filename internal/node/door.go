@@ -56,6 +56,8 @@ func (n *Node) Ready() bool {
 // Session is one client's stream of calls. Its methods never block, and take effect in order.
 type Session struct {
 	host *doorHost
+	// At most one ping waits in the mailbox.
+	pinged atomic.Bool
 	// Only the door's goroutine uses it. It is nil once closed.
 	session *door.Session
 }
@@ -73,11 +75,18 @@ func (n *Node) OpenSession(nonce, owner uint64, deliver func(outcomes []*wire.Ou
 
 // Submit hands over calls, or pings if there are none. The caller bounds how many are unanswered.
 func (s *Session) Submit(calls []door.Call) {
-	s.host.mailbox.add(func(now time.Duration) {
+	ping := len(calls) == 0
+	if ping && s.pinged.Swap(true) {
+		return
+	}
+	s.host.mailbox.post(func(now time.Duration) {
+		if ping {
+			s.pinged.Store(false)
+		}
 		if s.session != nil {
 			s.host.door.Receive(now, s.session, calls)
 		}
-	}, len(calls) == 0)
+	})
 }
 
 // Close gives up the unanswered calls. Outcomes may still be delivered shortly after it returns.

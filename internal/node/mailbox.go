@@ -3,13 +3,12 @@ package node
 import (
 	"sync"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/replica"
 )
 
-const (
-	tickEvery = 25 * time.Millisecond
-	// Past this, messages from other machines are dropped as the network might drop them.
-	maxMailboxMessages = 8192
-)
+// Past this, messages from other machines are dropped as the network might drop them.
+const maxMailboxMessages = 8192
 
 // An event runs on its machine's goroutine.
 type event func(now time.Duration)
@@ -27,34 +26,45 @@ type mailbox struct {
 
 	mu     sync.Mutex
 	events []event
+	// Counted apart, so that a crowd of clients' events cannot push out a heartbeat.
+	offered int
 }
 
 func newMailbox() *mailbox { return &mailbox{wake: make(chan struct{}, 1)} }
 
 // post adds an event that must not be lost. Its sender bounds how many are waiting.
-func (m *mailbox) post(e event) { m.add(e, false) }
+func (m *mailbox) post(e event) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.add(e)
+}
 
 // offer adds a message that its sender repeats if need be.
-func (m *mailbox) offer(e event) { m.add(e, true) }
-
-func (m *mailbox) add(e event, droppable bool) {
+func (m *mailbox) offer(e event) {
 	m.mu.Lock()
-	waiting := len(m.events)
-	if !droppable || waiting < maxMailboxMessages {
-		m.events = append(m.events, e)
+	defer m.mu.Unlock()
+	if m.offered < maxMailboxMessages {
+		m.offered++
+		m.add(e)
 	}
-	m.mu.Unlock()
-	if waiting == 0 {
-		select {
-		case m.wake <- struct{}{}:
-		default:
-		}
+}
+
+func (m *mailbox) add(e event) {
+	if m.events = append(m.events, e); len(m.events) == 1 {
+		m.signal()
+	}
+}
+
+func (m *mailbox) signal() {
+	select {
+	case m.wake <- struct{}{}:
+	default:
 	}
 }
 
 // run drives a machine until stop closes. Whatever arrives during one round is the next round's batch.
 func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target machine) {
-	ticker := time.NewTicker(tickEvery)
+	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	var batch []event
 	for {
@@ -67,7 +77,7 @@ func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target m
 		case <-m.wake:
 		}
 		m.mu.Lock()
-		batch, m.events = m.events, batch[:0]
+		batch, m.events, m.offered = m.events, batch[:0], 0
 		m.mu.Unlock()
 
 		// Events go before the tick: a heartbeat that has arrived must not be counted as missing.
@@ -80,10 +90,7 @@ func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target m
 			target.tick(now)
 		}
 		if target.advance(now) {
-			select {
-			case m.wake <- struct{}{}:
-			default:
-			}
+			m.signal()
 		}
 	}
 }

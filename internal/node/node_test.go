@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -169,5 +171,30 @@ func TestHeapGrowthSuitsItsSize(t *testing.T) {
 		if got := gcPercent(live); got != want {
 			t.Errorf("a heap of %d MiB grows by %d%%, want %d%%", live/mib, got, want)
 		}
+	}
+}
+
+func TestCollectorIsRetunedAsTheHeapGrows(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	defer TuneGC()()
+	ballast := make([]byte, minHeapGrowthBytes/2)
+	(&testCluster{t: t}).eventually("the percentage suits the ballast", func() bool {
+		runtime.GC()
+		percent := readMetric("/gc/gogc:percent")
+		return 100 < percent && percent <= 200
+	})
+	runtime.KeepAlive(ballast)
+}
+
+func TestMailboxBoundsMessagesApartFromOtherEvents(t *testing.T) {
+	m := newMailbox()
+	for _, add := range []func(event){m.post, m.offer} {
+		for range 2 * maxMailboxMessages {
+			add(func(time.Duration) {})
+		}
+	}
+	if len(m.events) != 3*maxMailboxMessages {
+		t.Errorf("the mailbox holds %d events", len(m.events))
 	}
 }

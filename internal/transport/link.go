@@ -28,6 +28,8 @@ const (
 
 	minRedialWait = 10 * time.Millisecond
 	maxRedialWait = 200 * time.Millisecond
+	// A shorter outage, such as init or a restart, is not worth a warning.
+	reportOutageAfter = time.Second
 )
 
 var errSilent = errors.New("no reply for a second")
@@ -77,7 +79,7 @@ func (l *link) take() []*wire.Parcel {
 
 // run keeps the link connected until ctx ends. It calls failed after each lost connection or attempt.
 func (l *link) run(ctx context.Context, failed func()) {
-	wait, reported := minRedialWait, ""
+	wait, reported, lostAt := minRedialWait, "", time.Now()
 	for {
 		err := l.connect(ctx, func() {
 			if reported != "" {
@@ -88,10 +90,13 @@ func (l *link) run(ctx context.Context, failed func()) {
 		if ctx.Err() != nil {
 			return
 		}
+		if wait == minRedialWait {
+			lostAt = time.Now()
+		}
 		failed()
 		l.take() // What waited out a failure is stale.
 		// One line for each kind of failure, not for each attempt.
-		if kind := status.Code(err).String(); kind != reported {
+		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
 			reported = kind
 			l.logger.Warn("peer is unreachable; redialling", "cause", status.Convert(err).Message())
 		}
