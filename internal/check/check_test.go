@@ -133,6 +133,11 @@ func TestEachRuleFires(t *testing.T) {
 			s.fault(&Fault{Effect: Effect_EFFECT_FAILOVER})
 			s.idle(14 * time.Second)
 		}},
+		{7, "late reassignment", func(s *script) {
+			s.poll(s.ingest())
+			s.fault(&Fault{Effect: Effect_EFFECT_OUTAGE, Shard: new(uint32(1))})
+			s.idle(time.Minute)
+		}},
 		{8, "result throttled", func(s *script) {
 			s.exchange(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken()}),
 				&tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})

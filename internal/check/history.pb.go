@@ -796,7 +796,9 @@ type Fault struct {
 	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	Effect Effect                 `protobuf:"varint,3,opt,name=effect,proto3,enum=tamp.check.Effect" json:"effect,omitempty"`
 	// How far a coordinator's monotonic clock jumped ahead. Leases and delays may end early by as much.
-	JumpNs        int64 `protobuf:"varint,4,opt,name=jump_ns,json=jumpNs,proto3" json:"jump_ns,omitempty"`
+	JumpNs int64 `protobuf:"varint,4,opt,name=jump_ns,json=jumpNs,proto3" json:"jump_ns,omitempty"`
+	// The one shard that it affects. Unset means all.
+	Shard         *uint32 `protobuf:"varint,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *Fault) GetJumpNs() int64 {
 	return 0
 }
 
+func (x *Fault) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 var File_internal_check_history_proto protoreflect.FileDescriptor
 
 const file_internal_check_history_proto_rawDesc = "" +
@@ -906,12 +915,14 @@ const file_internal_check_history_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x1c\n" +
 	"\ttombstone\x18\x03 \x01(\bR\ttombstone\"!\n" +
 	"\tInventory\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"x\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x9d\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12*\n" +
 	"\x06effect\x18\x03 \x01(\x0e2\x12.tamp.check.EffectR\x06effect\x12\x17\n" +
-	"\ajump_ns\x18\x04 \x01(\x03R\x06jumpNs*O\n" +
+	"\ajump_ns\x18\x04 \x01(\x03R\x06jumpNs\x12\x19\n" +
+	"\x05shard\x18\x05 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard*O\n" +
 	"\x06Access\x12\x0e\n" +
 	"\n" +
 	"ACCESS_PUT\x10\x00\x12\x0e\n" +
@@ -1016,6 +1027,7 @@ func file_internal_check_history_proto_init() {
 		(*Admin_Drop)(nil),
 		(*Admin_Cancel)(nil),
 	}
+	file_internal_check_history_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

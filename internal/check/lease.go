@@ -283,7 +283,7 @@ func (c *Checker) checkLost(l *lease, u use) {
 	case u.received < expiry:
 		c.violate(7, "lease ended early", by(l.lastOpen, u.stamp), "%v got %v at %v, and was to last until %v", l.token, u.verdict, u.received, expiry)
 	case u.result != nil && u.result.flaw == "" && u.result.first.sent+transit < expiry &&
-		!c.during(u.result.first.sent-transit, u.received, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE, Effect_EFFECT_CLIENT):
+		!c.during(l, u.result.first.sent-transit, u.received, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE, Effect_EFFECT_CLIENT):
 		c.violate(8, "result made late", by(u.stamp), "%v sent its result at %v, with a lease until %v, and got %v", l.token, u.result.first.sent, expiry, u.verdict)
 	}
 }

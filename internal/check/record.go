@@ -110,7 +110,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Inventory:
 		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths()})
 	case *Event_Fault:
-		c.faults = append(c.faults, fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs())})
+		c.faults = append(c.faults, fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard})
 	}
 }
 

@@ -25,6 +25,7 @@ type fault struct {
 	stamp
 	effect Effect
 	jump   time.Duration
+	shard  *uint32
 }
 
 // An idlePoll is a slot that waited from sent to received.
@@ -48,18 +49,19 @@ func (c *Checker) earliest(d deadline) time.Duration {
 	return end
 }
 
-func (c *Checker) count(from, to time.Duration, effects ...Effect) int {
+// count returns how many faults with one of the effects touch a lease's shard between two times.
+func (c *Checker) count(l *lease, from, to time.Duration, effects ...Effect) int {
 	n := 0
 	for _, f := range c.faults {
-		if f.sent <= to && f.received >= from && slices.Contains(effects, f.effect) {
+		if f.sent <= to && f.received >= from && slices.Contains(effects, f.effect) && (f.shard == nil || *f.shard == l.token.shard) {
 			n++
 		}
 	}
 	return n
 }
 
-func (c *Checker) during(from, to time.Duration, effects ...Effect) bool {
-	return c.count(from, to, effects...) > 0
+func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bool {
+	return c.count(l, from, to, effects...) > 0
 }
 
 func (c *Checker) addPoll(at stamp, poll *tampv1.PollRequest, answer *tampv1.Answer) {
@@ -102,10 +104,10 @@ func (c *Checker) checkTimeBounds() {
 		}
 		room := rooms[l.table.spec.GetFormat()]
 		if ready, ok := l.readySince(); ok {
-			c.checkStart(9, room, l.table, ready, ready.received, l)
+			c.checkStart(9, room, l, ready, ready.received, l)
 		}
 		if heard, ok := l.abandonedAt(); ok {
-			c.checkStart(7, room, l.table, heard, heard.received+l.duration, l.successor())
+			c.checkStart(7, room, l, heard, heard.received+l.duration, l.successor())
 		}
 	}
 	c.checkCommitLatency()
@@ -156,15 +158,15 @@ func (l *lease) successor() *lease {
 
 // checkStart checks that next, which is nil if it never came, was granted soon after due, if a
 // slot was idle all along.
-func (c *Checker) checkStart(promise int, room waitingRoom, t *table, cause stamp, due time.Duration, next *lease) {
+func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stamp, due time.Duration, next *lease) {
 	// Failovers stop the lease clock, so they count from the start of the wait.
 	bound := due + startBound
 	for grown := true; grown; {
-		longer := due + startBound + failoverAllowance*time.Duration(c.count(cause.sent, bound, Effect_EFFECT_FAILOVER))
+		longer := due + startBound + failoverAllowance*time.Duration(c.count(l, cause.sent, bound, Effect_EFFECT_FAILOVER))
 		bound, grown = longer, longer > bound
 	}
-	if c.during(cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) ||
-		c.during(min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || t.dropSent < bound {
+	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) ||
+		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound {
 		return
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
@@ -174,7 +176,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, t *table, cause stam
 	}
 	n := sort.Search(len(room), func(i int) bool { return room[i].sent > due })
 	if n > 0 && room[n-1].longest.received > bound {
-		c.violate(promise, "late "+kind, by(cause, room[n-1].longest), "a job of %v was due at %v, and had not started by %v although a slot was idle", t, due, bound)
+		c.violate(promise, "late "+kind, by(cause, room[n-1].longest), "a job of %v was due at %v, and had not started by %v although a slot was idle", l.table, due, bound)
 	}
 }
 
@@ -188,7 +190,7 @@ func (c *Checker) checkCommitLatency() {
 		}
 		wait := stamp{l.acknowledged.event, l.result.first.sent, l.acknowledged.received}
 		slow := wait.received-wait.sent >= commitP99Bound
-		if c.during(wait.sent, wait.received, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || slow && c.during(wait.sent, wait.received, Effect_EFFECT_CLIENT) {
+		if c.during(l, wait.sent, wait.received, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || slow && c.during(l, wait.sent, wait.received, Effect_EFFECT_CLIENT) {
 			continue
 		}
 		byTable[l.table] = append(byTable[l.table], wait)

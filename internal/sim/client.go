@@ -65,7 +65,7 @@ func (c *client) kill() {
 // die kills the client, and starts another in its place.
 func (c *client) die() {
 	c.logf("%s dies", c.name)
-	c.recordFault("kill", c.name, c.now, 0, check.Effect_EFFECT_CLIENT)
+	c.recordFault(&check.Fault{Kind: "kill", Target: c.name, Effect: check.Effect_EFFECT_CLIENT}, c.now, 0)
 	c.kill()
 	w := c.world
 	w.clients = slices.DeleteFunc(w.clients, func(other *client) bool { return other == c })

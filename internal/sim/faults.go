@@ -19,8 +19,6 @@ type weather struct {
 	active []func()
 	// traps holds, by the name of a step, a fault that waits for a replica to take it.
 	traps map[string]func(*node)
-	// outageSince is when the last moment without a working majority began, or 0.
-	outageSince time.Duration
 	// operating counts the operator's unfinished tasks.
 	operating int
 	// The faults end, then an ingest commits, then writers and readers stop.
@@ -120,7 +118,7 @@ func (w *world) inject(kind faultKind, n *node) {
 		if undo := end; undo != nil {
 			end = nil
 			undo()
-			w.recordFault(kind.name, fmt.Sprint("n", n.id), start, aftermath, kind.effect)
+			w.recordFault(&check.Fault{Kind: kind.name, Target: fmt.Sprint("n", n.id), Effect: kind.effect}, start, aftermath)
 			w.reviewOutage()
 		}
 	}
@@ -128,11 +126,9 @@ func (w *world) inject(kind faultKind, n *node) {
 	w.after(w.between(0, pick(w, 100*ms, time.Second, time.Second, 4*time.Second)), finish)
 }
 
-func (w *world) recordFault(kind, target string, start, linger time.Duration, effect check.Effect) {
-	w.record(&check.Event{
-		SentNs: int64(start), ReceivedNs: int64(w.now + linger),
-		What: &check.Event_Fault{Fault: &check.Fault{Kind: kind, Target: target, Effect: effect}},
-	})
+// recordFault records a fault from its start until some time from now.
+func (w *world) recordFault(f *check.Fault, start, linger time.Duration) {
+	w.record(&check.Event{SentNs: int64(start), ReceivedNs: int64(w.now + linger), What: &check.Event_Fault{Fault: f}})
 }
 
 func raise(count *int) (lower func()) {
@@ -248,7 +244,7 @@ func (w *world) cut(cuts func(from, to uint64) bool) func() {
 func (w *world) stall(n *node) func() {
 	d := w.between(0, 4*time.Second)
 	n.stalledUntil = max(n.stalledUntil, w.now+d)
-	w.recordFault("stalled disk", fmt.Sprint("n", n.id), w.now, d+aftermath, check.Effect_EFFECT_OVERLOAD)
+	w.recordFault(&check.Fault{Kind: "stalled disk", Effect: check.Effect_EFFECT_OVERLOAD}, w.now, d+aftermath)
 	return func() {}
 }
 
@@ -260,9 +256,7 @@ func (w *world) jump(n *node) func() {
 // jumpBy moves a monotonic clock ahead. However far it goes, shard time may gain only its cap.
 func (w *world) jumpBy(n *node, d time.Duration) {
 	n.skew += d
-	w.record(&check.Event{SentNs: int64(w.now), ReceivedNs: int64(w.now + aftermath), What: &check.Event_Fault{Fault: &check.Fault{
-		Kind: "clock jump", Effect: check.Effect_EFFECT_FAILOVER, JumpNs: int64(min(d, catalog.MaxClockLeadMs*ms)),
-	}}})
+	w.recordFault(&check.Fault{Kind: "clock jump", Effect: check.Effect_EFFECT_FAILOVER, JumpNs: int64(min(d, catalog.MaxClockLeadMs*ms))}, w.now, aftermath)
 }
 
 func (w *world) handOver(*node) func() {
@@ -293,7 +287,7 @@ func (w *world) breakStream(*node) func() {
 	} else {
 		s.mute = true
 	}
-	w.recordFault("half-dead stream", s.client.name, w.now, patience+aftermath, check.Effect_EFFECT_CLIENT)
+	w.recordFault(&check.Fault{Kind: "half-dead stream", Target: s.client.name, Effect: check.Effect_EFFECT_CLIENT}, w.now, patience+aftermath)
 	return func() {}
 }
 
@@ -309,16 +303,18 @@ func (w *world) connected(a, b uint64) bool {
 	return w.net.cuts[[2]uint64{a, b}] == 0 && w.net.cuts[[2]uint64{b, a}] == 0
 }
 
-// reviewOutage records the times when some shard has no majority that is up, connected and recovered.
+// reviewOutage records the times when a shard has no majority that is up, connected and recovered.
+// They excuse no delay in any other shard.
 func (w *world) reviewOutage() {
-	working := !slices.ContainsFunc(w.groups, func(g *group) bool { return !w.hasMajority(g) })
-	switch since := &w.weather.outageSince; {
-	case !working && *since == 0:
-		*since = w.now
-	case working && *since != 0:
-		w.recordFault("no majority", "", *since, 0, check.Effect_EFFECT_OUTAGE)
-		w.recordFault("majority back", "", w.now, aftermath, check.Effect_EFFECT_FAILOVER)
-		*since = 0
+	for _, g := range w.groups {
+		switch working := w.hasMajority(g); {
+		case !working && g.outageSince == 0:
+			g.outageSince = w.now
+		case working && g.outageSince != 0:
+			w.recordFault(&check.Fault{Kind: "no majority", Effect: check.Effect_EFFECT_OUTAGE, Shard: &g.id}, g.outageSince, 0)
+			w.recordFault(&check.Fault{Kind: "majority back", Effect: check.Effect_EFFECT_FAILOVER, Shard: &g.id}, w.now, aftermath)
+			g.outageSince = 0
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +19,8 @@ type group struct {
 	id      uint32
 	members []uint64
 	leaders map[uint64]uint64
+	// outageSince is when it lost its working majority, or 0 while it has one.
+	outageSince time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
 	entries, catalogs, snapshots map[uint64]uint64
 }
