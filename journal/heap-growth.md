@@ -1,0 +1,17 @@
+# How far the heap may grow between collections
+
+**Problem.** Go's default lets the heap double. A new cluster's few megabytes are then collected constantly, and a replica with 10 GiB live needs 20.
+The prototype's figures: starting empty, collection took 26 to 30% of the leader's CPU.
+
+**Options.** A fixed high `GOGC` makes the large heap worse. `GOMEMLIMIT` needs a number that only the operator knows. A ballast fixes the small end alone.
+We set the percentage after each collection instead: grow by 256 MiB at least, by the live size up to 2 GiB, and by 30% from 6.7 GiB on.
+Setting `GOGC` or `GOMEMLIMIT` turns this off.
+
+`tamp-lab bench cycle --jobs 60000`, metadata only, three nodes, two alternating rounds on 16 cores shared with other work (load average 30):
+
+| | Jobs/s | Commit p99, ms | Coordinators' CPU, µs a job | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| `GOGC=100` | 10,000 / 13,927 | 138 / 72 | 339 / 326 | 326 / 318 |
+| **Fitted** | 13,242 / 14,752 | 84 / 61 | 288 / 297 | 465 / 467 |
+
+**Choice.** Fitted: 9 to 15% less CPU for 145 MiB. The rates are too noisy to claim more. The large end is arithmetic, and has not been measured.
