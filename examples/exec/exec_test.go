@@ -96,7 +96,7 @@ func TestPythonMerger(t *testing.T) {
 		r := rig{t, ctx, cluster.Client, store}
 		r.create("bad", &tampv1.Policy{FanIn: 2})
 		bad := r.ingest("bad", []string{"a\t1\n", "c\t1\n", "b\t1\n"})
-		r.ingest("bad", []string{"a\t2\n"})
+		r.ingest("bad", []string{"a\t2\n", "b\t2\n", "c\t2\n"})
 		r.until("the file is quarantined", func() bool {
 			failing, err := r.client.ListJobs(ctx, &tampv1.ListJobsRequest{Table: "bad", Failing: true})
 			r.check(err)
