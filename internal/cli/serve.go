@@ -34,6 +34,7 @@ type serverCmd struct {
 	logFlags
 
 	TestSyncDelayFile string `hidden:"" commandLineOnly:"" help:"A file that holds a duration to add to every sync."`
+	TestSnapshotFloor uint64 `hidden:"" commandLineOnly:"" help:"The fewest bytes of log between two snapshots."`
 }
 
 func (c *serverCmd) Run(ctx context.Context, out *console) error {
@@ -48,6 +49,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 			PeerAddresses: c.PeerAddress,
 			MarkerDir:     c.MarkerDir,
 			SyncDelayFile: c.TestSyncDelayFile,
+			SnapshotFloor: c.TestSnapshotFloor,
 			Logger:        c.logger(out),
 			Build:         version(),
 		},
