@@ -1,0 +1,51 @@
+package batcher
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestAHotTableDoesNotDelayColdOnes(t *testing.T) {
+	var b Batcher[int]
+	for range 10_000 {
+		b.Add(0, 0, 1)
+	}
+	for table := 1; table <= 100; table++ {
+		b.Add(uint64(table), table, 1)
+	}
+	entry := b.Cut(nil, Size{Items: 500, Bytes: 1 << 20})
+	if cold := slices.DeleteFunc(slices.Clone(entry), func(table int) bool { return table == 0 }); len(entry) != 500 || len(cold) != 100 {
+		t.Fatalf("the first entry has %d items, %d of them cold", len(entry), len(cold))
+	}
+}
+
+func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
+	type item struct{ table, number, bytes int }
+	rapid.Check(t, func(t *rapid.T) {
+		var b Batcher[item]
+		var added, taken [4]int
+		limit := Size{Items: 5, Bytes: 100}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				table, bytes := rapid.IntRange(0, 3).Draw(t, "table"), rapid.IntRange(0, 150).Draw(t, "bytes")
+				b.Add(uint64(table), item{table, added[table], bytes}, bytes)
+				added[table]++
+			},
+			"cut": func(t *rapid.T) {
+				var size Size
+				for _, it := range b.Cut(nil, limit) {
+					if size.Reaches(limit) || it.number != taken[it.table] {
+						t.Fatalf("got %+v after %+v", it, size)
+					}
+					taken[it.table]++
+					size = Size{size.Items + 1, size.Bytes + it.bytes}
+				}
+				if left := len(slices.Collect(b.All)); left != b.Size().Items || (left > 0 && !size.Reaches(limit)) {
+					t.Fatalf("%d are left after %+v, counted as %+v", left, size, b.Size())
+				}
+			},
+		})
+	})
+}

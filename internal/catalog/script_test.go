@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// TestScripts runs testdata/*.txt; -rewrite regenerates their answers. Each line of an apply is one
+// command of one entry, in protobuf's text form, where #N is token N and file(N, name, rows, min, max)
+// is a file under its prefix. After each entry the catalog is replaced by its own snapshot.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		c := New(0, 1, nil)
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			var out strings.Builder
+			switch d.Cmd {
+			case "apply":
+				for _, outcome := range c.Apply(parseEntry(t, d)) {
+					fmt.Fprintln(&out, describe(outcome))
+				}
+				c = reloaded(t, c)
+			case "list":
+				filter := &tampv1.ListFilesRequest{}
+				parse(t, d.Input, filter)
+				image := c.Table(filter.GetTable()).Image()
+				fmt.Fprintf(&out, "version %d, backlog %d\n", image.version, image.Backlog())
+				image.List(filter, func(run *tampv1.Run) bool {
+					fmt.Fprintln(&out, describeRun(run))
+					return true
+				})
+			case "garbage":
+				show := func(what string) func(Removal) bool {
+					return func(r Removal) bool {
+						fmt.Fprintf(&out, "%s %d: %v once %d outputs exist\n", what, r.Number, r.Paths, len(r.Outputs))
+						return true
+					}
+				}
+				for _, g := range c.DueGarbage(10) {
+					g.Due(show("due"))
+				}
+				for _, g := range c.HeldGarbage() {
+					g.Held(show("held"))
+				}
+				fmt.Fprintf(&out, "%d files in all\n", c.GarbageFiles())
+			case "orphans":
+				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
+			case "jobs":
+				jobs, _ := c.Jobs(nil, false, 10)
+				for _, j := range jobs {
+					fmt.Fprintf(&out, "job %d: %v, %d inputs, %d failures %q %s\n", j.GetJob().GetId(), j.GetState(),
+						len(j.GetJob().GetInputs()), j.GetFailures(), j.GetLastFailure(), j.GetBadPath())
+				}
+			default:
+				t.Fatalf("unknown command %q", d.Cmd)
+			}
+			return out.String()
+		})
+	})
+}
+
+func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {
+	entry := &wire.Entry{}
+	d.MaybeScanArgs(t, "ms", &entry.TimeMs)
+	for line := range strings.Lines(d.Input) {
+		cmd := &wire.Command{}
+		parse(t, line, cmd)
+		entry.Commands = append(entry.Commands, cmd)
+	}
+	return entry
+}
+
+var (
+	tokenMacro = regexp.MustCompile(`#(\d+)`)
+	fileMacro  = regexp.MustCompile(`file\((\d+), (\S+), (\d+), (\w+), (\w+)([^)]*)\)`)
+)
+
+func parse(t *testing.T, text string, into proto.Message) {
+	text = tokenMacro.ReplaceAllString(text, `token {incarnation: 1 counter: $1}`)
+	text = fileMacro.ReplaceAllString(text, `files {path: "tamp/00000001/64/$1-$2" bytes: 100 rows: $3 min_key: "$4" max_key: "$5" $6}`)
+	if err := prototext.Unmarshal([]byte(text), into); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func describe(o *wire.Outcome) string {
+	switch lease := o.GetLease(); {
+	case o.GetVerdict() != nil:
+		v := o.GetVerdict()
+		return strings.TrimSpace(fmt.Sprintf("%s v%d %s", strings.TrimPrefix(v.GetKind().String(), "VERDICT_KIND_"), v.GetVersion(), v.GetReason()))
+	case o.GetRefusal() != nil:
+		return strings.TrimSpace(strings.TrimPrefix(o.GetRefusal().GetCode().String(), "REFUSAL_CODE_") + " " + o.GetRefusal().GetReason())
+	case lease.GetJob() != nil:
+		return fmt.Sprintf("token %d: job %d attempt %d, %d inputs, may drop tombstones: %v", lease.GetToken().GetCounter(),
+			lease.GetJob().GetId(), lease.GetJob().GetAttempt(), len(Unpack(o.GetPackedInputs(), "", 0)), lease.GetJob().GetMayDropTombstones())
+	case lease != nil:
+		return fmt.Sprintf("token %d", lease.GetToken().GetCounter())
+	case o.GetTable() != nil:
+		return fmt.Sprintf("table %d", o.GetTable().GetId())
+	}
+	return "done"
+}
+
+func describeRun(run *tampv1.Run) string {
+	s := fmt.Sprintf("%q %d @%d:", run.GetPartition(), run.GetWindow(), run.GetPosition())
+	for _, f := range run.GetFiles() {
+		s += fmt.Sprintf(" %s[%s,%s]", f.GetPath(), f.GetMinKey(), f.GetMaxKey())
+	}
+	return s
+}
+
+func snapshotOf(t testing.TB, c *Catalog) []byte {
+	var b bytes.Buffer
+	if n, err := c.Freeze().WriteTo(&b); err != nil || n != int64(b.Len()) {
+		t.Fatalf("wrote %d bytes of %d: %v", n, b.Len(), err)
+	}
+	return b.Bytes()
+}
+
+func reloaded(t testing.TB, c *Catalog) *Catalog {
+	saved := snapshotOf(t, c)
+	loaded, err := Load(bytes.NewReader(saved))
+	if err := errors.Join(err, c.Check()); err != nil {
+		t.Fatal(err)
+	}
+	if err := loaded.Check(); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(snapshotOf(t, loaded), saved) {
+		t.Fatal("a loaded snapshot writes other bytes")
+	}
+	return loaded
+}
