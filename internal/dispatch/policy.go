@@ -1,12 +1,13 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 )
 
-// pressureRuns is how long a stretch may grow before it is merged with no regard for similarity.
+// pressureRuns is how long a stretch may grow before it is merged even though no sizes are similar.
 // It leaves room for a few tiers of sizes, and it bounds how far a hint is examined.
 func pressureRuns(fanIn int) int { return max(32, 4*fanIn) }
 
@@ -70,22 +71,24 @@ func (t *table) freeAround(runs []catalog.Run, position uint64) []catalog.Run {
 }
 
 // choose picks adjacent inputs from a stretch: the oldest fanIn of similar size or, if the stretch
-// is long or must not wait, the smallest. It returns n = 0 to wait.
+// is long or must not wait, the most similar that there are. It returns n = 0 to wait.
 func choose(stretch []catalog.Run, fanIn int, urgent bool) (first, n int) {
 	n = min(fanIn, len(stretch))
-	smallest := ^uint64(0)
+	// Sizes are similar if none is over three times the mean. Each rewrite then makes a byte's run
+	// several times larger, or half as large again at the smallest fan-ins, so rewrites are few.
+	similar := min(3/float64(fanIn), 2.0/3)
+	best := math.Inf(1)
 	for i := 0; i+n <= len(stretch); i++ {
 		var sum, largest uint64
 		for k := i; k < i+n; k++ {
 			sum, largest = sum+stretch[k].Bytes, max(largest, stretch[k].Bytes)
 		}
-		// No input is over twice the mean, so each byte's run grows by half the fan-in or more with
-		// every rewrite. The second test keeps that growth above 1 for the smallest fan-ins.
-		if n == fanIn && largest <= 2*sum/uint64(n) && largest <= sum-sum/3 {
+		share := float64(largest) / float64(sum)
+		if n == fanIn && share <= similar {
 			return i, n
 		}
-		if sum < smallest {
-			first, smallest = i, sum
+		if share < best {
+			first, best = i, share
 		}
 	}
 	if urgent || len(stretch) >= pressureRuns(fanIn) {
