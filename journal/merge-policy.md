@@ -31,3 +31,6 @@ good; three rewrites less when sizes are even, which is what writers with a flus
 
 **Cost.** Oldest-first with a loose rule mixes tiers in a backfill: 1,000 equal runs end as up to ten
 runs instead of one, and the quiet-time trigger finishes the cell.
+
+A fan-in of 2 has many more tiers. With pressure at 32 runs it rewrote each byte 60 times (σ = 1); at
+80 runs, 25 times, near the 23 that growth by half allows. So the limit rises as the fan-in falls.

@@ -297,7 +297,8 @@ func TestASkewedTrickleIsRewrittenOnlyLogarithmicallyOften(t *testing.T) {
 			most = max(most, r.runs("t"))
 		}
 		t.Logf("fan-in %d: %.1f rewrites, at most %d runs", fanIn, float64(r.rewritten)/float64(ingested), most)
-		if limit := map[uint32]uint64{2: 20, 10: 6}[fanIn]; r.rewritten > limit*ingested || most > 40 {
+		// The logarithm of 10,000, to the base by which similar sizes grow, with room for the skew.
+		if limit := map[uint32]uint64{2: 28, 10: 8}[fanIn]; r.rewritten > limit*ingested || most > uint64(pressureRuns(int(fanIn))) {
 			t.Fail()
 		}
 	}

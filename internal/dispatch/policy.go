@@ -8,8 +8,8 @@ import (
 )
 
 // pressureRuns is how long a stretch may grow before it is merged even though no sizes are similar.
-// It leaves room for a few tiers of sizes, and it bounds how far a hint is examined.
-func pressureRuns(fanIn int) int { return max(32, 4*fanIn) }
+// It leaves room for the tiers of sizes, which are more at a small fan-in, and bounds how far a hint is examined.
+func pressureRuns(fanIn int) int { return max(4*fanIn, 160/fanIn) }
 
 // pressed reports whether the table's writers are being held back, so that no merge should wait.
 func pressed(t *catalog.Table) bool { return t.Backlog() > t.Spec().GetPolicy().GetMaxBacklogRuns() }
