@@ -76,7 +76,9 @@ type Checker struct {
 	inventories []inventory
 	faults      []fault
 	idle        []idlePoll
-	scratch     []byte
+	// overridden is when an override was first asked for.
+	overridden time.Duration
+	scratch    []byte
 
 	report     Report
 	perPromise [13]int
@@ -85,14 +87,15 @@ type Checker struct {
 // New returns a checker with an empty history.
 func New() *Checker {
 	return &Checker{
-		leases:   map[token]*lease{},
-		byPrefix: map[string]*lease{},
-		tables:   map[uint64]*table{},
-		names:    map[string]*name{},
-		objects:  map[string]*object{},
-		runs:     map[uint64]*run{},
-		cellKeys: map[cellKey]*cellKey{},
-		report:   Report{Violations: []Violation{}, Verified: map[string]int{}},
+		overridden: never,
+		leases:     map[token]*lease{},
+		byPrefix:   map[string]*lease{},
+		tables:     map[uint64]*table{},
+		names:      map[string]*name{},
+		objects:    map[string]*object{},
+		runs:       map[uint64]*run{},
+		cellKeys:   map[cellKey]*cellKey{},
+		report:     Report{Violations: []Violation{}, Verified: map[string]int{}},
 	}
 }
 

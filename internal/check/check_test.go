@@ -262,6 +262,11 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.now += leaseTime - time.Second
 			s.renew(l, late)
 		},
+		"an override closes leases and forgets verdicts": func(s *script) {
+			l := s.begin()
+			s.fault(&Fault{Effect: Effect_EFFECT_OVERRIDE})
+			s.renew(l, tooOld)
+		},
 		"a replayed input is a duplicate": func(s *script) { s.produce(1, committed); s.produce(1, duplicate); s.produce(3, invalid) },
 		"a key filter leaves out other files": func(s *script) {
 			s.ingest()

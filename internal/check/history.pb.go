@@ -75,7 +75,7 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_internal_check_history_proto_rawDescGZIP(), []int{0}
 }
 
-// What a fault does to the promises' time bounds. No fault excuses anything else.
+// What a fault does to the promises' time bounds. Only an override excuses anything else.
 type Effect int32
 
 const (
@@ -89,6 +89,8 @@ const (
 	Effect_EFFECT_OVERLOAD Effect = 3
 	// A client was killed, paused or cut off, and so may have swallowed a grant or delayed a result.
 	Effect_EFFECT_CLIENT Effect = 4
+	// An operator's override, on intact disks. From then on any lease may be closed and its verdict forgotten.
+	Effect_EFFECT_OVERRIDE Effect = 5
 )
 
 // Enum value maps for Effect.
@@ -99,6 +101,7 @@ var (
 		2: "EFFECT_OUTAGE",
 		3: "EFFECT_OVERLOAD",
 		4: "EFFECT_CLIENT",
+		5: "EFFECT_OVERRIDE",
 	}
 	Effect_value = map[string]int32{
 		"EFFECT_NONE":     0,
@@ -106,6 +109,7 @@ var (
 		"EFFECT_OUTAGE":   2,
 		"EFFECT_OVERLOAD": 3,
 		"EFFECT_CLIENT":   4,
+		"EFFECT_OVERRIDE": 5,
 	}
 )
 
@@ -929,13 +933,14 @@ const file_internal_check_history_proto_rawDesc = "" +
 	"\n" +
 	"ACCESS_GET\x10\x01\x12\x12\n" +
 	"\x0eACCESS_MISSING\x10\x02\x12\x11\n" +
-	"\rACCESS_DELETE\x10\x03*i\n" +
+	"\rACCESS_DELETE\x10\x03*~\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vEFFECT_NONE\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_FAILOVER\x10\x01\x12\x11\n" +
 	"\rEFFECT_OUTAGE\x10\x02\x12\x13\n" +
 	"\x0fEFFECT_OVERLOAD\x10\x03\x12\x11\n" +
-	"\rEFFECT_CLIENT\x10\x04B,Z*github.com/quarrystone/tamp/internal/checkb\x06proto3"
+	"\rEFFECT_CLIENT\x10\x04\x12\x13\n" +
+	"\x0fEFFECT_OVERRIDE\x10\x05B,Z*github.com/quarrystone/tamp/internal/checkb\x06proto3"
 
 var (
 	file_internal_check_history_proto_rawDescOnce sync.Once

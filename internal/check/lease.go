@@ -63,7 +63,7 @@ type lease struct {
 	acknowledged stamp
 	// expiry is the earliest time at which the lease can run out.
 	expiry deadline
-	// givenUp is when its release, its job's cancel or its table's drop was first asked for.
+	// givenUp is when its release, its job's cancel, its table's drop or an override was first asked for.
 	givenUp time.Duration
 	// lastOpen is the latest call that found the lease open.
 	lastOpen stamp
@@ -125,7 +125,7 @@ func (c *Checker) resolve(l *lease) {
 }
 
 func (c *Checker) resolveLife(l *lease) {
-	l.givenUp, l.lastOpen = never, l.granted
+	l.givenUp, l.lastOpen = c.overridden, l.granted
 	// The no-progress limit counts from the first call to carry the highest count that arrived.
 	progressed, reported, progress := l.granted.sent, l.granted.sent, uint64(0)
 	for _, u := range l.uses {
@@ -229,7 +229,7 @@ func (c *Checker) checkVerdicts(l *lease) {
 		case u.verdict == invalid:
 			c.checkInvalid(l, u)
 		case u.verdict == tooOld:
-			if u.received < c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())}) {
+			if u.received < min(c.overridden, c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())})) {
 				c.violate(6, "verdict forgotten", by(u.stamp), "%v is too old at %v, but was open at %v", l.token, u.received, c.heldUntil(l))
 			}
 		case u.verdict != renewed || u.release || u.result != nil:
@@ -262,11 +262,10 @@ func (c *Checker) checkLost(l *lease, u use) {
 	var rivals []*lease
 	if l.kind == attempt {
 		rivals = l.table.jobs[l.job]
-	} else if l.kind == ingest {
-		for _, sent := range l.uses {
-			if sent.result != nil && sent.sent < u.received {
-				rivals = append(rivals, l.table.sequences[sent.result.step]...)
-			}
+	}
+	for _, sent := range l.uses {
+		if l.kind == ingest && sent.result != nil && sent.sent < u.received {
+			rivals = append(rivals, l.table.sequences[sent.result.step]...)
 		}
 	}
 	beaten := slices.ContainsFunc(rivals, func(r *lease) bool { return r != l && r.result.first.sent < u.received })

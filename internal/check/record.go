@@ -111,6 +111,9 @@ func (c *Checker) Add(e *Event) {
 		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths()})
 	case *Event_Fault:
 		c.faults = append(c.faults, fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard})
+		if what.Fault.GetEffect() == Effect_EFFECT_OVERRIDE {
+			c.overridden = min(c.overridden, at.sent)
+		}
 	}
 }
 

@@ -86,11 +86,11 @@ func (c *Checker) waitingRooms() map[string]waitingRoom {
 	rooms := map[string]waitingRoom{}
 	for _, poll := range c.idle {
 		for _, format := range poll.formats {
-			room := append(rooms[format], waitingRoom{{poll.sent, poll.stamp}}...)
-			if n := len(room); n > 1 && room[n-2].longest.received > poll.received {
-				room[n-1].longest = room[n-2].longest
+			longest := poll.stamp
+			if room := rooms[format]; len(room) > 0 && room[len(room)-1].longest.received > poll.received {
+				longest = room[len(room)-1].longest
 			}
-			rooms[format] = room
+			rooms[format] = append(rooms[format], waitingRoom{{poll.sent, longest}}...)
 		}
 	}
 	return rooms

@@ -313,7 +313,8 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 		return
 	}
 	h := pick(c.world, hosts...)
-	if h.pauses > 0 && h.leads() {
+	if i := slices.IndexFunc(hosts, func(h *host) bool { return h.pauses > 0 && h.leads() }); i >= 0 && c.oneIn(2) {
+		h = hosts[i]
 		c.reach("read through a paused leader")
 	}
 	readCatalog(c.process, h, func(cat *catalog.Catalog) func() *check.Read {

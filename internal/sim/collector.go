@@ -87,7 +87,7 @@ func (c sweeper) removeAll(paths []string, done func(undeleted map[string]error)
 }
 
 func (c sweeper) sweep(done func()) {
-	seen := collector.NewSeen(c.plan.genesis.GetSettings().GetRoot())
+	seen := collector.NewSeen(root)
 	for _, path := range c.store.paths() {
 		seen.Add(path)
 	}

@@ -39,12 +39,12 @@ func faultKinds() []faultKind {
 		{"reboot", failover, func(w *world, n *node) func() { return w.takeDown(n, true) }},
 		{"power cut of all", outage, func(w *world, _ *node) func() { return w.takeAllDown(true) }},
 		{"crash of all", outage, func(w *world, _ *node) func() { return w.takeAllDown(false) }},
+		{"power cut, a lost member and an override", outage, (*world).override},
 		{"wiped disk", failover, (*world).wipe},
 		{"rolled-back disk", failover, (*world).rollBack},
 		{"pause", failover, (*world).pause},
-		{"isolation", failover, func(w *world, n *node) func() {
-			return w.cut(func(from, to uint64) bool { return from == n.id || to == n.id })
-		}},
+		{"freeze", failover, (*world).freeze},
+		{"isolation", failover, (*world).isolate},
 		{"one-way cut", failover, func(w *world, n *node) func() {
 			mute := w.oneIn(2)
 			return w.cut(func(from, to uint64) bool { return mute && from == n.id || !mute && to == n.id })
@@ -152,6 +152,34 @@ func (w *world) takeAllDown(losePower bool) func() {
 	}
 }
 
+// override brings all but one node back from a power cut, and tells one of them not to wait.
+func (w *world) override(lost *node) func() {
+	if !w.plan.overrides {
+		return nil
+	}
+	w.takeAllDown(true)
+	for _, n := range w.nodes {
+		if n != lost {
+			w.boot(n)
+		}
+	}
+	w.after(w.between(0, 600*ms), func() {
+		s := pick(w, w.nodes...).server
+		if s == nil {
+			return
+		}
+		s.run(func() {
+			w.recordFault(&check.Fault{Kind: "override", Effect: check.Effect_EFFECT_OVERRIDE}, w.now, 0)
+			for _, h := range s.hosts {
+				if h != nil && h.shard.Replica().Override(s.clock()) == nil {
+					s.wake(&h.loop)
+				}
+			}
+		})
+	})
+	return func() { w.after(w.between(0, time.Second), func() { w.boot(lost) }) }
+}
+
 // mayForget keeps to the promises' assumption: at most a minority have lost state and not yet recovered.
 // A member that has never recovered counts among them.
 func (w *world) mayForget(n *node) bool {
@@ -171,7 +199,7 @@ func (w *world) mayForget(n *node) bool {
 
 // replaceDisks puts other contents under a node. The markers are not on its disk, so they stay unless it loses power.
 func (w *world) replaceDisks(n *node, replacement func(shard int) *disk) func() {
-	if !w.mayForget(n) {
+	if w.plan.overrides || !w.mayForget(n) {
 		return nil
 	}
 	end := w.takeDown(n, w.oneIn(2))
@@ -222,6 +250,26 @@ func (w *world) pause(n *node) func() {
 	}
 	n.server.pauses++
 	return n.server.resume
+}
+
+// freeze is a pause that breaks the node's links too, so that it wakes to its clients before its peers.
+func (w *world) freeze(n *node) func() {
+	resume := w.pause(n)
+	if resume == nil {
+		return nil
+	}
+	rejoin := w.isolate(n)
+	return func() {
+		resume()
+		w.after(w.between(0, 200*ms), func() {
+			rejoin()
+			w.reviewOutage()
+		})
+	}
+}
+
+func (w *world) isolate(n *node) func() {
+	return w.cut(func(from, to uint64) bool { return from == n.id || to == n.id })
 }
 
 func (w *world) cut(cuts func(from, to uint64) bool) func() {

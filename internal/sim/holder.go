@@ -64,6 +64,10 @@ func (w *world) misbehaves() bool { return !w.weather.healed && w.oneIn(w.plan.m
 // work takes a holder's time. A zombie stops renewing, and goes on long after its lease has run out.
 func (h *holder) work(then func()) {
 	d := h.between(0, 60*ms)
+	if h.lease.GetJob().GetAttempt() > 1 && !h.weather.healed && h.oneIn(2) {
+		// A zombie's result should find the next attempt still open.
+		d = h.between(0, h.plan.lease())
+	}
 	if h.misbehaves() {
 		switch h.IntN(6) {
 		case 0:

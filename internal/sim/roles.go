@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/check"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -242,109 +240,4 @@ func (c *client) list(name string) {
 		list.MinKey, list.MaxKey = c.key(), c.key()
 	}
 	c.read(&check.Read{Request: &check.Read_List{List: list}}, func(*check.Read) {})
-}
-
-// An operator makes the tables, and then cancels jobs, pauses tables and drops them, one call at a time.
-type operator struct {
-	*client
-	tables map[string]*tampv1.Table
-}
-
-func startOperator(c *client) {
-	o := &operator{c, map[string]*tampv1.Table{}}
-	c.weather.operating = len(c.plan.tables)
-	for _, spec := range c.plan.tables {
-		o.create(spec)
-	}
-	o.rest()
-}
-
-// ask repeats a call until it has an outcome.
-func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.Outcome)) {
-	sent := o.now
-	o.record(&check.Event{Client: o.name, SentNs: int64(sent), What: &check.Event_Admin{Admin: record}})
-	command(o.process, pick(o.world, o.nodes...).server, cmd, func(outcome *wire.Outcome) {
-		if outcome == nil {
-			o.ask(record, cmd, done)
-			return
-		}
-		answered := &check.Admin{Request: record.GetRequest(), Table: outcome.GetTable()}
-		o.record(&check.Event{Client: o.name, SentNs: int64(sent), ReceivedNs: int64(o.now), What: &check.Event_Admin{Admin: answered}})
-		done(outcome)
-	})
-}
-
-func (o *operator) create(spec *tampv1.TableSpec) {
-	request := &tampv1.CreateTableRequest{Spec: spec}
-	o.ask(&check.Admin{Request: &check.Admin_Create{Create: request}}, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: request}}, func(outcome *wire.Outcome) {
-		o.expect(outcome)
-		o.weather.operating--
-	})
-}
-
-func (o *operator) rest() {
-	o.after(o.between(0, 300*ms), func() {
-		if o.weather.healed {
-			return
-		}
-		if o.weather.operating == 0 && o.misbehaves() {
-			o.weather.operating++
-			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace)(o.anyTable())
-		}
-		o.rest()
-	})
-}
-
-func (o *operator) cancel(spec *tampv1.TableSpec) {
-	request := &tampv1.CancelJobRequest{Table: spec.GetName()}
-	if h := o.leaderOf(o.groups[catalog.ShardOf(spec.GetName(), o.plan.genesis.GetShards())]); h != nil {
-		c := h.shard.Catalog()
-		if jobs, _ := c.Jobs(c.Table(spec.GetName()), false, 10); len(jobs) > 0 {
-			request.Job = pick(o.world, jobs...).GetJob().GetId()
-		}
-	}
-	o.ask(&check.Admin{Request: &check.Admin_Cancel{Cancel: request}}, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: request}}, func(outcome *wire.Outcome) {
-		if outcome.GetTable() != nil {
-			o.reach("job cancelled")
-		}
-		o.weather.operating--
-	})
-}
-
-// alter names the revision that it changes, as package client does.
-func (o *operator) alter(request *tampv1.AlterTableRequest, done func()) {
-	table := o.tables[request.GetTable()]
-	request.Id, request.Revision = table.GetId(), table.GetRevision()
-	o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: request}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(outcome *wire.Outcome) {
-		o.expect(outcome)
-		done()
-	})
-}
-
-func (o *operator) expect(outcome *wire.Outcome) {
-	if outcome.GetTable() == nil {
-		o.fail("the only operator is refused: %v", outcome)
-	}
-	o.tables[outcome.GetTable().GetSpec().GetName()] = outcome.GetTable()
-}
-
-func (o *operator) pause(spec *tampv1.TableSpec) {
-	o.reach("table paused")
-	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(true), DeletingPaused: new(o.oneIn(2))}, func() {
-		o.after(o.between(0, 2*time.Second), func() { o.resume(spec) })
-	})
-}
-
-func (o *operator) resume(spec *tampv1.TableSpec) {
-	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(false), DeletingPaused: new(false)}, func() { o.weather.operating-- })
-}
-
-// replace drops a table and makes another of the same name.
-func (o *operator) replace(spec *tampv1.TableSpec) {
-	request := &tampv1.DropTableRequest{Table: spec.GetName(), Id: o.tables[spec.GetName()].GetId()}
-	o.dropped[request.GetId()] = true
-	o.ask(&check.Admin{Request: &check.Admin_Drop{Drop: request}}, &wire.Command{Op: &wire.Command_DropTable{DropTable: request}}, func(*wire.Outcome) {
-		o.reach("table dropped")
-		o.create(spec)
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -40,13 +41,13 @@ func (w *world) await(limit time.Duration, unfinished func() string) {
 }
 
 func (w *world) describe() string {
-	text := ""
+	var text []byte
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
-			text += fmt.Sprintf("\n  %v %+v", h, h.status)
+			text = fmt.Appendf(text, "\n  %v %+v", h, h.status)
 		}
 	}
-	return text
+	return string(text)
 }
 
 // settle demands progress, and then a cluster with nothing left over.
@@ -108,12 +109,38 @@ func (c *client) readToTheEnd(table string, done func()) {
 	})
 }
 
+// leftovers returns the objects that Tamp named and that are not live. It first clears away those of
+// an earlier incarnation, which the collector leaves to the operator.
+func (w *world) leftovers() []string {
+	wanted := map[string]bool{}
+	for _, spec := range w.plan.tables {
+		if t := w.peek(spec).Table(spec.GetName()); t != nil {
+			t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+				for _, f := range run.GetFiles() {
+					wanted[f.GetPath()] = true
+				}
+				return true
+			})
+		}
+	}
+	return slices.DeleteFunc(w.store.paths(), func(path string) bool {
+		if wanted[path] || slices.Contains(w.store.foreign, path) {
+			return true
+		}
+		name, _ := catalog.ParsePath(root, path)
+		old := name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
+		if old {
+			delete(w.store.objects, path)
+		}
+		return old
+	})
+}
+
 // unfinished names something that the cluster still has to do, or returns "".
 func (w *world) unfinished() string {
 	if w.weather.operating > 0 {
 		return "the operator's call has no answer"
 	}
-	live := uint64(len(w.store.foreign))
 	for _, g := range w.groups {
 		leader, hosts := w.leaderOf(g), w.hostsOf(g)
 		if leader == nil || len(hosts) < len(g.members) {
@@ -132,10 +159,18 @@ func (w *world) unfinished() string {
 				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
 			}
 		}
-		live += s.GetFiles()
 	}
-	if stored := uint64(len(w.store.objects)); stored > live {
-		return fmt.Sprintf("the store holds %d objects too many", stored-live)
+	if left := w.leftovers(); len(left) > 0 {
+		return fmt.Sprintf("the store holds %d objects too many, such as %s", len(left), left[0])
+	}
+	waiting := 0
+	for _, n := range w.nodes {
+		if n.server != nil {
+			waiting += n.server.door.Waiting()
+		}
+	}
+	if slots := w.plan.workers * w.plan.slots; waiting > slots {
+		return fmt.Sprintf("doors hold %d polls for %d slots", waiting, slots)
 	}
 	for _, c := range w.clients {
 		if slices.ContainsFunc(c.calls, func(call *call) bool { return call.request.GetPoll() == nil }) {

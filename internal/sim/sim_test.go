@@ -4,7 +4,9 @@ import (
 	"flag"
 	"os"
 	"runtime/debug"
+	"strings"
 	"testing"
+	"time"
 )
 
 const fixedSeeds = "1-200"
@@ -31,6 +33,53 @@ func TestSeeds(t *testing.T) {
 		t.Error(failure.Err)
 	}
 	t.Log("\n", summary)
+	if *seeds != fixedSeeds {
+		return
+	}
+	states := []string{
+		"two replicas believe that they lead", "read through a paused leader", "log truncated", "recovery from a lost disk",
+		"crash drops an unsynced write", "crash during recovery", "crash during a snapshot", "snapshot copied",
+		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
+		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
+		"deleting resumed after an override",
+		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
+	}
+	for _, kind := range faultKinds() {
+		states = append(states, "fault: "+kind.name)
+	}
+	for _, state := range states {
+		if summary.Reached[state] == 0 {
+			t.Errorf("no seed reached %q, so the faults no longer bite", state)
+		}
+	}
+}
+
+// No protocol survives this, so a run that passes would show that the checks are blind.
+func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, nil)
+		w.plan.faults, w.plan.ingestGap = nil, 100*ms
+		w.after(time.Second, func() {
+			for _, n := range w.nodes {
+				w.copyDisks(n)
+			}
+		})
+		w.after(3500*ms, func() {
+			restart := w.takeAllDown(true)
+			for _, n := range w.nodes {
+				n.disks = n.copies[0]
+			}
+			// Leaves it to the clients' history, which is all that a real cluster has.
+			for _, g := range w.groups {
+				*g = *newGroup(g.id, g.members)
+			}
+			restart()
+		})
+		w.play()
+		if w.err == nil || !strings.Contains(w.err.Error(), "promise 1,") && !strings.Contains(w.err.Error(), "promise 2,") {
+			t.Errorf("seed %d lost acknowledged commits, and got: %v", seed, w.err)
+		}
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

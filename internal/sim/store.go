@@ -10,7 +10,10 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const rowBytes = 100
+const (
+	root     = "tamp"
+	rowBytes = 100
+)
 
 // A store is the bucket.
 type store struct {
@@ -77,7 +80,7 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 }
 
 func (w *world) remove(path string) {
-	if name, _ := catalog.ParsePath("tamp", path); w.store.sole[path] && !w.dropped[name.Table] {
+	if name, _ := catalog.ParsePath(root, path); w.store.sole[path] && !w.dropped[name.Table] {
 		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)

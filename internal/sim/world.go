@@ -222,6 +222,8 @@ type plan struct {
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
+	// An override keeps the promises only on intact disks, so a run has either overrides or lost disks.
+	overrides bool
 }
 
 func (w *world) drawPlan() *plan {
@@ -233,7 +235,7 @@ func (w *world) drawPlan() *plan {
 			ClusterId: w.Uint64(), Incarnation: w.Uint32() | 1, Shards: shape.shards, Replicas: shape.replicas,
 			Settings: &tampv1.Settings{
 				LeaseMs: pick[uint64](w, 900, 1500, 2400), DeleteDelayMs: pick[uint64](w, 1, 300, 1500),
-				VerdictMemoryMs: pick[uint64](w, 500, 600_000), NoProgressMs: 4000, MaxPinMs: 4000, Root: "tamp",
+				VerdictMemoryMs: pick[uint64](w, 500, 600_000), NoProgressMs: 4000, MaxPinMs: 4000, Root: root,
 			},
 		},
 		writers: 1 + w.IntN(3), workers: 2 + w.IntN(2), slots: 1 + w.IntN(3),
@@ -242,6 +244,7 @@ func (w *world) drawPlan() *plan {
 		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), mischief: pick(w, 5, 15, 50),
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
+	p.overrides = w.oneIn(6)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.
 	if w.oneIn(20) {
 		p.writers, p.slots, p.ingestGap, p.mischief = 8, 4, 10*ms, 100
