@@ -59,19 +59,21 @@ func Bench(ctx context.Context, args []string, stdout, stderr io.Writer) error {
 	}
 	b := &bench{config: c, tally: newTally(), log: stderr, started: time.Now()}
 	b.sayf("%s with --seed %d", c.scenario.name, c.seed)
-	err = b.run(ctx)
+	if b.cluster, err = openCluster(ctx, &b.config); err != nil {
+		return err
+	}
+	// The outcome comes first, since removing a store's files can take minutes.
+	if err = b.run(ctx); err != nil {
+		b.sayf("cleaning up after a failure: %v", err)
+	}
 	if b.report.Jobs > 0 {
 		b.report.Verified = err == nil
 		err = errors.Join(err, b.report.print(stdout, c.json))
 	}
-	return err
+	return errors.Join(err, b.cluster.close())
 }
 
 func (b *bench) run(ctx context.Context) (err error) {
-	if b.cluster, err = openCluster(ctx, &b.config); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, b.cluster.close()) }()
 	ctx, stop := b.cluster.watch(ctx)
 	defer stop()
 	if err = b.createTables(ctx); err == nil {
