@@ -11,6 +11,10 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// MaxKeyBytes is the catalog's limit on the ends of a file's key range. It binds every key, since a
+// merge may end a file at any.
+const MaxKeyBytes = 4096
+
 // Row is a key with a value or with a tombstone. Keys sort as bytes.
 type Row struct {
 	Key, Value []byte

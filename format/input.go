@@ -92,6 +92,8 @@ func (c *cursor) read() (more bool, err error) {
 		return false, fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows)
 	case c.rows == 1 && bytes.Compare(c.row.Key, file.MinKey) < 0:
 		return false, errors.New("its first key is below its declared range")
+	case len(c.row.Key) > MaxKeyBytes:
+		return false, fmt.Errorf("row %d has a key of %d bytes, and the limit is %d", c.rows, len(c.row.Key), MaxKeyBytes)
 	case c.rows > file.Rows:
 		return false, fmt.Errorf("it has more than its declared %d rows", file.Rows)
 	}

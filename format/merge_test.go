@@ -213,6 +213,7 @@ func TestRunWriterRefusesWhatTheRuleForbids(t *testing.T) {
 		rule   tampv1.MergeRule
 		second format.Row
 	}{
+		"long key":    {newestWins, format.Row{Key: bytes.Repeat([]byte("c"), format.MaxKeyBytes+1)}},
 		"falling key": {appendOnly, a}, "repeated key": {newestWins, b}, "tombstone": {appendOnly, format.Row{Key: []byte("c"), Deleted: true}},
 	} {
 		w := newTable(c.rule, 1).writer(t)

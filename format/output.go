@@ -57,6 +57,9 @@ func (w *RunWriter) add(row *Row) error {
 	if row.Deleted && w.appendOnly {
 		return fmt.Errorf("cannot delete key %.80q: the table is append only", row.Key)
 	}
+	if len(row.Key) > MaxKeyBytes {
+		return fmt.Errorf("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), MaxKeyBytes)
+	}
 	if w.out != nil {
 		last := w.files[len(w.files)-1].MaxKey
 		order := bytes.Compare(row.Key, last)

@@ -1,0 +1,210 @@
+"""Writes Parquet files with pyarrow and DuckDB, and checks what a merge made of them."""
+
+import datetime as dt
+import random
+import sys
+import traceback
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+rng = random.Random(1)
+
+
+def signed(bits):
+    return lambda: rng.randrange(-(2 ** (bits - 1)), 2 ** (bits - 1))
+
+
+def text():
+    return "".join(rng.choices("ab\0é𝄞", k=rng.randrange(5)))
+
+
+def real():
+    return rng.choice([0.0, -0.0, float("nan"), float("inf"), float("-inf"), rng.uniform(-9, 9), rng.uniform(-9, 9)])
+
+
+def maybe(make):
+    return None if rng.random() < 0.2 else make()
+
+
+def some(make):
+    return lambda: [maybe(make) for _ in range(rng.randrange(4))]
+
+
+SORTABLE = {
+    "bool": (pa.bool_(), lambda: rng.random() < 0.5),
+    "i8": (pa.int8(), signed(8)),
+    "i32": (pa.int32(), signed(32)),
+    "i64": (pa.int64(), signed(64)),
+    "u8": (pa.uint8(), lambda: rng.getrandbits(8)),
+    "u32": (pa.uint32(), lambda: rng.getrandbits(32)),
+    "u64": (pa.uint64(), lambda: rng.getrandbits(64)),
+    "f32": (pa.float32(), real),
+    "f64": (pa.float64(), real),
+    "finite": (pa.float64(), lambda: rng.uniform(-9, 9)),
+    "str": (pa.string(), text),
+    "large_str": (pa.large_string(), text),
+    "bin": (pa.binary(), lambda: rng.randbytes(rng.randrange(3))),
+    "long_bin": (pa.binary(), lambda: b"\xff" * 40 + rng.randbytes(2)),
+    "fixed": (pa.binary(3), lambda: rng.randbytes(3)),
+    "fixed16": (pa.binary(16), lambda: rng.randbytes(16)),
+    "dec9": (pa.decimal128(9, 2), lambda: Decimal(signed(24)()).scaleb(-2)),
+    "dec38": (pa.decimal128(38, 0), lambda: Decimal(signed(90)())),
+    "date": (pa.date32(), signed(16)),
+    "time": (pa.time64("us"), lambda: rng.randrange(86400 * 10**6)),
+    "ts": (pa.timestamp("ns"), lambda: signed(50)() * 1000),
+    "ts_zone": (pa.timestamp("us", "Asia/Tokyo"), signed(50)),
+    "duration": (pa.duration("ms"), signed(32)),
+}
+OTHERS = {
+    "null": (pa.null(), lambda: None),
+    "f16": (pa.float16(), lambda: float(rng.randrange(-9, 9))),
+    "dec60": (pa.decimal256(60, 1), lambda: Decimal(signed(80)())),
+    "ts_s": (pa.timestamp("s"), signed(30)),
+    "uuid": (pa.uuid(), lambda: uuid.UUID(int=rng.getrandbits(128)).bytes),
+    "json": (pa.json_(), lambda: '{"a":1}'),
+    "dict": (pa.dictionary(pa.int32(), pa.string()), text),
+    "list": (pa.list_(pa.int32()), some(signed(32))),
+    "nulls": (pa.list_(pa.null()), some(lambda: None)),
+    "lists": (pa.large_list(pa.list_(pa.string())), some(some(text))),
+    "bools": (pa.list_(pa.bool_()), some(lambda: rng.random() < 0.5)),
+    "map": (pa.map_(pa.string(), pa.float64()), lambda: [(k, maybe(rng.random)) for k in "xyz"[: rng.randrange(4)]]),
+    "a.struct": (
+        pa.struct([("z", pa.list_(pa.struct([("d", pa.duration("s"))]))), pa.field("a", pa.int16(), nullable=False)]),
+        lambda: {"z": maybe(some(lambda: {"d": maybe(signed(16))})), "a": signed(16)()},
+    ),
+}
+ALL = SORTABLE | OTHERS
+
+
+def table(n, columns):
+    ids = pa.array([rng.randrange(500) for _ in range(n)], pa.int64())
+    fields = [pa.field("id", pa.int64(), nullable=False, metadata={"unit": "one", "PARQUET:field_id": "7"})]
+    arrays = [ids]
+    for name in columns:
+        kind, make = ALL[name]
+        fields.append(pa.field(name, kind))
+        arrays.append(pa.array([maybe(make) for _ in range(n)], kind))
+    return pa.table(arrays, schema=pa.schema(fields, metadata={"owner": "test"}))
+
+
+def by(sort_by):
+    return [(name, "ascending") for name in sort_by.split()]
+
+
+DUCK = """select i % 97 as id, nullif(i % 5, 0)::utinyint u8, (i * 1e12)::bigint::ubigint u64, i % 3 = 0 b,
+    (i - 500)::hugeint huge, (i - 500)::decimal(9, 2) d9, (i - 500)::decimal(18, 3) d18, (i - 500)::decimal(30, 3) d30,
+    i / 7 f, (i / 7)::float f32, 'v' || nullif(i % 11, 0) s, md5(i::text) h, md5(i::text)::uuid uid, md5(i::text)::blob bl,
+    date '1960-01-01' + i::int d, time '01:02:03' t, timetz '01:02:03+00' ttz, to_timestamp(i)::timestamptz tz,
+    make_timestamp(i)::timestamp_ns ns, to_days(i::int) + to_seconds(i) iv, 'b'::enum('a', 'b') e, '{{"a":1}}'::json j,
+    case when i % 4 > 0 then [i, null] end l, [i, 1]::bigint[2] pair, {{'z': i, 'a': [[i::text], []]}} st, map([i], ['x']) m
+    from range({start}, {start} + {n}) t(i) order by {order}"""
+
+
+def write(root):
+    def case(name, sort_by):
+        folder = root / name
+        folder.mkdir()
+        (folder / "sort_by").write_text(sort_by)
+        return [folder / f"in{i}.parquet" for i in range(3)]
+
+    def arrow_case(name, sort_by, columns, n=300, **options):
+        for path, names in zip(case(name, sort_by), columns):
+            pq.write_table(table(n, names).sort_by(by(sort_by)), path, **options)
+
+    for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]:
+        arrow_case(f"pyarrow-{codec}", "str id", [ALL] * 3, compression=codec, row_group_size=120)
+    arrow_case("pyarrow-small-pages", "id", [ALL] * 3, data_page_size=64, write_batch_size=7, write_page_checksum=True)
+    arrow_case("pyarrow-v2-pages", "id", [ALL] * 3, data_page_version="2.0", write_page_index=True, data_page_size=64, write_batch_size=7)
+    arrow_case("pyarrow-plain", "id", [ALL] * 3, use_dictionary=False, use_compliant_nested_type=False)
+    arrow_case("pyarrow-no-arrow-schema", "id", [ALL] * 3, store_schema=False)
+    arrow_case("pyarrow-int96", "id", [["ts", "u32"]] * 3, use_deprecated_int96_timestamps=True, version="1.0")
+    arrow_case("pyarrow-integer-decimals", "dec9", [["dec9"]] * 3, store_decimal_as_integer=True)
+    arrow_case("pyarrow-large", "i64", [["i64", "bin", "fixed16", "dec38", "u64", "lists", "bool"]] * 3, n=60_000)
+    encodings = {"id": "DELTA_BINARY_PACKED", "i32": "DELTA_BINARY_PACKED", "i64": "DELTA_BINARY_PACKED", "bool": "RLE"}
+    encodings |= {"str": "DELTA_BYTE_ARRAY", "fixed": "DELTA_BYTE_ARRAY", "bin": "DELTA_LENGTH_BYTE_ARRAY"}
+    encodings |= dict.fromkeys(["f32", "f64", "u32", "u64", "dec38"], "BYTE_STREAM_SPLIT")
+    arrow_case("pyarrow-encodings", "id", [list(encodings)[1:]] * 3, use_dictionary=False, column_encoding=encodings)
+    for name in SORTABLE:
+        arrow_case(f"sorted-by-{name}", f"{name} id", [[name]] * 3)
+    arrow_case("added-column", "id", [["ts_zone"], ["ts_zone", "lists"], ["ts_zone"]])
+    arrow_case("added-apart", "id", [["dict", "duration"], list(ALL)[:-3] + ["map"], ["a.struct", "ts_zone", "bools"]])
+
+    for name, kinds in {
+        "unit": [pa.duration("s"), pa.duration("ms")],
+        "zone": [pa.timestamp("us", "UTC"), pa.timestamp("us", "Asia/Tokyo")],
+    }.items():
+        for path, kind in zip(case(f"refused-{name}", "id"), [kinds[0], *kinds]):
+            pq.write_table(pa.table({"id": [1], "v": pa.array([1], kind)}), path)
+
+    for codec, version in [("snappy", "v1"), ("zstd", "v2"), ("gzip", "v2"), ("lz4", "v1"), ("brotli", "v1"), ("uncompressed", "v2")]:
+        for i, path in enumerate(case(f"duckdb-{codec}-{version}", "s id")):
+            query = DUCK.format(start=i * 3000, n=5000, order="s, id")
+            duckdb.sql(f"copy ({query}) to '{path}' (compression {codec}, parquet_version {version}, row_group_size 2048)")
+    for name in ["uid", "d30", "d18", "tz"]:
+        for i, path in enumerate(case(f"duckdb-by-{name}", name)):
+            duckdb.sql(f"copy ({DUCK.format(start=i * 300, n=500, order=name)}) to '{path}'")
+
+    first, second, third = case("mixed-writers", "id")
+    shared = pa.table({"id": [1, 2], "s": ["a", None], "l": [[1], []], "t": [dt.datetime(2020, 1, 1, tzinfo=dt.UTC)] * 2})
+    pq.write_table(shared, first)
+    duckdb.sql(f"copy (from shared) to '{second}'")
+    pq.write_table(shared, third, use_compliant_nested_type=False)
+
+
+def same(got, want):
+    # NaN equals nothing, and the two zeros equal each other, so floats are compared as text.
+    if pa.types.is_floating(got.type) or pa.types.is_dictionary(got.type):
+        return repr(got.to_pylist()) == repr(want.to_pylist())
+    return got.equals(want)
+
+
+def check(folder):
+    inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
+    assert len(outputs) == 1, outputs
+    sort_by = (folder / "sort_by").read_text()
+    got = pq.read_table(outputs[0], page_checksum_verification=True)
+    want = pa.concat_tables([pq.read_table(path) for path in inputs], promote_options="default")
+    if "uid" not in sort_by:  # pyarrow cannot sort an extension type.
+        want = want.sort_by(by(sort_by))
+    assert sorted(got.column_names) == sorted(want.column_names)
+    for name in want.column_names:
+        assert got.schema.field(name).equals(want.schema.field(name), check_metadata=folder.name != "mixed-writers"), name
+        assert "uid" in sort_by or same(got[name], want[name]), name
+    assert got.schema.metadata == want.schema.metadata
+    if not folder.name.startswith(("added", "mixed")):
+        assert pq.ParquetFile(outputs[0]).schema.equals(pq.ParquetFile(inputs[0]).schema)
+
+    before = duckdb.read_parquet([str(path) for path in inputs], union_by_name=True)
+    after = duckdb.read_parquet(str(outputs[0]))
+    assert dict(zip(before.columns, map(str, before.types))) == dict(zip(after.columns, map(str, after.types)))
+    row = f"""sum(hash({", ".join(f'"{name}"' for name in before.columns)})::hugeint), count(*)"""
+    assert before.aggregate(row).fetchall() == after.aggregate(row).fetchall()
+
+    # Statistics that are wrong would make readers skip rows.
+    metadata = pq.ParquetFile(outputs[0]).metadata
+    for i in range(metadata.num_columns):
+        name, stats = metadata.schema.column(i).path, metadata.row_group(0).column(i).statistics
+        if name in SORTABLE and stats is not None and stats.has_min_max and name != "duration":
+            values = [v for v in got[name].to_pylist() if v is not None]
+            assert (stats.min, stats.max, stats.null_count) == (min(values), max(values), got[name].null_count), name
+
+
+if __name__ == "__main__":
+    command, root = sys.argv[1], Path(sys.argv[2])
+    if command == "write":
+        write(root)
+        sys.exit()
+    failed = False
+    for folder in sorted(root.iterdir()):
+        try:
+            if not folder.name.startswith("refused"):
+                check(folder)
+        except Exception:
+            failed = True
+            print(folder.name, traceback.format_exc(limit=2))
+    sys.exit(failed)

@@ -1,0 +1,11 @@
+//go:build interop
+
+package s3store
+
+import (
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/store/storetest"
+)
+
+func TestAgainstMinIO(t *testing.T) { testServer(t, storetest.StartMinIO(t).Store) }
