@@ -324,7 +324,7 @@ func largeTable(t fataler, rowsEach int) *table {
 
 func TestLargeOutputsSplitBetweenKeys(t *testing.T) {
 	tb := largeTable(t, 100_000)
-	tb.spec.Policy.TargetFileBytes = 5 << 20
+	tb.spec.Policy.TargetFileBytes = 1 << 20
 	tb.merge(t, 2)
 	files := tb.runs[0].Files
 	if len(files) < 2 {

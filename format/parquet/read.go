@@ -23,6 +23,7 @@ const (
 	// Each column of a row group is read through a buffer of its own, of up to this size.
 	chunkBufferBytes = 256 << 10
 	valuesAtOnce     = 128
+	maxPasses        = 1 << 20
 )
 
 type reader struct {
@@ -150,6 +151,10 @@ type leafReader struct {
 	pages  *parquet.FilePages
 	page   parquet.Page
 	values parquet.ValueReader
+	// left counts the values in the pages not yet read.
+	left int64
+	// passes is how many more pages may be passed over.
+	passes int64
 	// unread is the end of buffer. Its bytes are the page's.
 	buffer, unread []parquet.Value
 	source         bufferedFile
@@ -157,7 +162,8 @@ type leafReader struct {
 
 func (l *leafReader) open(chunk *parquet.FileColumnChunk, file io.ReaderAt, chunkBytes int64) {
 	l.source = bufferedFile{file: file, left: chunkBytes, data: l.source.data[:0]}
-	l.pages = chunk.PagesFrom(&l.source)
+	l.pages, l.left = chunk.PagesFrom(&l.source), chunk.NumValues()
+	l.passes = min(chunkBytes, maxPasses)
 	if n := int(min(max(chunk.NumValues(), 1), valuesAtOnce)); len(l.buffer) < n {
 		l.buffer = make([]parquet.Value, n)
 	}
@@ -177,15 +183,13 @@ func (l *leafReader) close() error {
 func (l *leafReader) fill() (bool, error) {
 	for len(l.unread) == 0 {
 		if l.values == nil {
-			parquet.Release(l.page)
-			l.page = nil
-			page, err := l.pages.ReadPage()
-			if err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a page cut short.
+			if l.left <= 0 {
 				return false, nil
-			} else if err != nil {
-				return false, fmt.Errorf("reading column %q: %w", l.column, err)
 			}
-			l.page, l.values = page, page.Values()
+			if err := l.nextPage(); err != nil {
+				return false, fmt.Errorf("reading column %q, with %d values to go: %w", l.column, l.left, err)
+			}
+			continue
 		}
 		n, err := l.values.ReadValues(l.buffer)
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -196,6 +200,27 @@ func (l *leafReader) fill() (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// nextPage may pass over a page without opening one. pyarrow writes version 2 pages with no values,
+// and parquet-go panics once it has consumed one. Passing over any other would leave the chunk short
+// of its count of values, which is an error.
+func (l *leafReader) nextPage() (err error) {
+	parquet.Release(l.page)
+	l.page = nil
+	defer func() {
+		// Pages are passed over a bounded number of times, in case a panic has consumed nothing.
+		if p := recover(); p != nil {
+			if l.passes--; l.passes < 0 {
+				err = fmt.Errorf("a page cannot be decoded: %v", p)
+			}
+		}
+	}()
+	page, err := l.pages.ReadPage()
+	if err == nil {
+		l.page, l.values, l.left = page, page.Values(), l.left-page.NumValues()
+	}
+	return err
 }
 
 func (l *leafReader) need() error {

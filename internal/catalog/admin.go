@@ -51,7 +51,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 	switch {
 	case t != nil && !proto.Equal(t.spec, spec):
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
-			"table %q exists with another format, merge rule or policy", spec.GetName())
+			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
 	case t == nil && c.formats[spec.GetFormat()] == 0 && len(c.formats) >= maxShardFormats:
@@ -74,7 +74,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy()})
+	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
 	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
 		if proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused {
@@ -85,8 +85,8 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	c.touch(t)
 	t.revision++
+	t.spec = spec
 	if req.GetPolicy() != nil {
-		t.spec = spec
 		size, pairs := t.measure()
 		c.setSize(t, size, pairs)
 	}

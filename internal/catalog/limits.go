@@ -69,7 +69,8 @@ func Check(cmd *wire.Command) error {
 	case *wire.Command_CreateTable:
 		return checkSpec(op.CreateTable.GetSpec())
 	case *wire.Command_AlterTable:
-		return cmp.Or(CheckTableName(op.AlterTable.GetTable()), checkPolicy(op.AlterTable.GetPolicy()))
+		return cmp.Or(CheckTableName(op.AlterTable.GetTable()), checkPolicy(op.AlterTable.GetPolicy()),
+			checkText("the format's options", op.AlterTable.GetFormatOptions(), maxOptionsBytes))
 	case *wire.Command_DropTable:
 		return CheckTableName(op.DropTable.GetTable())
 	case *wire.Command_CancelJob:

@@ -32,3 +32,23 @@ func TestADelayedAlterCannotUndoALaterOne(t *testing.T) {
 		t.Error("a delayed retry resumed deleting")
 	}
 }
+
+func TestOfTwoWritersThatChangeFormatOptionsOnlyTheFirstSucceeds(t *testing.T) {
+	c := catalog.New(0, 1, nil)
+	apply := func(cmd *wire.Command) *wire.Outcome { return c.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0] }
+	seen := apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{
+		Spec: &tampv1.TableSpec{Name: "t", Format: "f", FormatOptions: "old"},
+	}}}).GetTable()
+	for _, step := range []struct {
+		options  string
+		conflict bool
+	}{{"first", false}, {"second", true}, {"first", false}} {
+		outcome := apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{
+			Table: "t", Id: seen.GetId(), Revision: seen.GetRevision(), FormatOptions: step.options,
+		}}})
+		conflict := outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
+		if got := c.Table("t").Spec().GetFormatOptions(); conflict != step.conflict || got != "first" {
+			t.Errorf("asking for %q got %v, and left %q", step.options, outcome, got)
+		}
+	}
+}

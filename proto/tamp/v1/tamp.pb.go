@@ -721,8 +721,10 @@ type AlterTableRequest struct {
 	DeletingPaused *bool                  `protobuf:"varint,4,opt,name=deleting_paused,json=deletingPaused,proto3,oneof" json:"deleting_paused,omitempty"`
 	// The table as the caller last saw it, so that a delayed retry cannot undo a later change. If it has
 	// moved on, the call is a conflict, unless the table is already as asked. An id of 0 skips this check.
-	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Id       uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
+	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +799,13 @@ func (x *AlterTableRequest) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *AlterTableRequest) GetFormatOptions() string {
+	if x != nil {
+		return x.FormatOptions
+	}
+	return ""
 }
 
 type DropTableRequest struct {
@@ -1434,14 +1443,15 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"<\n" +
 	"\x12CreateTableRequest\x12&\n" +
-	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\"\xff\x01\n" +
+	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\"\xa6\x02\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
 	"\x0emerging_paused\x18\x03 \x01(\bH\x00R\rmergingPaused\x88\x01\x01\x12,\n" +
 	"\x0fdeleting_paused\x18\x04 \x01(\bH\x01R\x0edeletingPaused\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevisionB\x11\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
+	"\x0eformat_options\x18\a \x01(\tR\rformatOptionsB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_paused\"8\n" +
 	"\x10DropTableRequest\x12\x14\n" +
