@@ -152,7 +152,7 @@ func (o *object) close() {
 	defer o.mu.Unlock()
 	if o.filled != nil {
 		o.cancel()
-		<-o.filled
+		<-o.filled //nolint:errcheck // Nobody will read what it fetched.
 	}
 	o.windows, o.ahead, o.filled, o.spare = nil, window{}, nil, nil
 }

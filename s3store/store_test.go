@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -279,9 +280,7 @@ func testEveryOtherRequestFails(t *testing.T, config *tampv1.Store) {
 		"answer-cut": func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 			answer := httptest.NewRecorder()
 			server.ServeHTTP(answer, r)
-			for name, values := range answer.Header() {
-				w.Header()[name] = values
-			}
+			maps.Copy(w.Header(), answer.Header())
 			w.WriteHeader(answer.Code)
 			_, _ = w.Write(answer.Body.Bytes()[:answer.Body.Len()/2])
 			_ = http.NewResponseController(w).Flush()

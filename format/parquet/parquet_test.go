@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -334,6 +335,27 @@ func TestLargeOutputsSplitBetweenKeys(t *testing.T) {
 		if bytes.Compare(files[i].MaxKey, file.MinKey) >= 0 {
 			t.Errorf("%v overlaps %v", files[i], file)
 		}
+	}
+}
+
+func TestAnOutputIsWrittenInRowGroupsOfBoundedSize(t *testing.T) {
+	type blob struct {
+		K    int64  `parquet:"k"`
+		Data []byte `parquet:"data"`
+	}
+	tb, random := newTable("k"), rand.NewChaCha8([32]byte{})
+	for run := range 2 {
+		rows := make([]blob, 10_000)
+		for i := range rows {
+			rows[i] = blob{int64(2*i + run), make([]byte, 2000)}
+			_, _ = random.Read(rows[i].Data)
+		}
+		tb.mustIngest(t, fileOf(t, rows...))
+	}
+	data := tb.merge(t, 2)[0]
+	file, err := pq.OpenFile(bytes.NewReader(data), int64(len(data)))
+	if err != nil || len(file.RowGroups()) != 2 {
+		t.Fatalf("%d bytes are not in two row groups: %v", len(data), err)
 	}
 }
 

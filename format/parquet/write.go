@@ -29,7 +29,7 @@ const (
 type writer struct {
 	schema *schema
 	sink   sink
-	file   *parquet.Writer
+	file   *parquet.GenericWriter[any]
 	leaves []leafWriter
 	// columns are in a value's order.
 	columns []columnWriter
@@ -90,7 +90,7 @@ func (c *codec) NewWriter(file io.Writer) (format.Writer, error) {
 	for _, name := range c.SortBy {
 		sorting = append(sorting, parquet.Ascending(name))
 	}
-	w.file = parquet.NewWriter(&w.sink, parquet.NewSchema(s.root.Name, root),
+	w.file = parquet.NewGenericWriter[any](&w.sink, parquet.NewSchema(s.root.Name, root),
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.DataPageStatistics(false),
 		parquet.DictionaryMaxBytes(dictionaryBytes), parquet.WriteBufferSize(0),
 		parquet.SortingWriterConfig(parquet.SortingColumns(sorting...)))

@@ -8,13 +8,14 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/exec"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
 // formats are those that this binary can write, scan and merge.
-var formats = []format.Format{sstable.Format}
+var formats = []format.Format{sstable.Format, parquet.Format}
 
 func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 	var names []string

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -81,6 +82,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if err := ensureBucket(ctx, files, cfg.Bucket, cfg.AccessKey); err != nil {
 		return fmt.Errorf("making bucket %q in %s: %w", cfg.Bucket, cfg.Dir, err)
+	}
+	if os.Getenv("GOGC") == "" {
+		// The live heap is small, and each request makes garbage.
+		debug.SetGCPercent(400)
 	}
 	ready := func() {
 		if cfg.Ready != nil {

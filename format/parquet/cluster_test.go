@@ -1,0 +1,83 @@
+package parquet_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/cli"
+	"github.com/quarrystone/tamp/internal/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func TestMain(m *testing.M) {
+	if local.IsChild() {
+		cli.Main()
+	}
+	os.Exit(m.Run())
+}
+
+func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster, err := local.Start(ctx, local.Config{Nodes: 1, Workers: 1})
+	must(err)
+	defer cluster.Close()
+	store, err := s3store.Open(cluster.Settings.Store, s3store.WithKeys(cluster.Credentials.AccessKey, cluster.Credentials.SecretKey))
+	must(err)
+	c, spec := cluster.Client, newTable("k").spec
+	spec.Policy.FanIn = 3
+	_, err = c.CreateTable(ctx, spec)
+	must(err)
+
+	// Every writer has its lease, and so its view of the table, before any declares a column.
+	var ingests [4]*client.Ingest
+	for i := range ingests {
+		ingests[i], err = c.BeginIngest(ctx, "t")
+		must(err)
+		defer ingests[i].Close()
+	}
+	for i, data := range [][]byte{
+		fileOf(t, base{2, 20}), fileOf(t, withNote[string]{1, new("one"), 10}), fileOf(t, withNote[bool]{}), fileOf(t, base{0, 0}),
+	} {
+		file, err := parquet.Upload(ctx, c, store, ingests[i], "0.parquet", bytes.NewReader(data), int64(len(data)))
+		if i == 2 {
+			if err == nil || !strings.Contains(err.Error(), `"note" is BOOLEAN`) {
+				t.Fatalf("got %v", err)
+			}
+			continue
+		}
+		must(err)
+		_, err = ingests[i].Commit(ctx, &tampv1.Run{Files: []*tampv1.File{file}})
+		must(err)
+	}
+
+	var listing *tampv1.Listing
+	for ; len(listing.GetRuns()) != 1; time.Sleep(10 * time.Millisecond) {
+		listing, err = c.List(ctx, &tampv1.ListFilesRequest{Table: "t"})
+		must(err)
+	}
+	file := listing.Runs[0].Files[0]
+	body, err := store.Get(ctx, file.Path, 0, int64(file.Bytes))
+	must(err)
+	data, err := io.ReadAll(body)
+	must(err)
+	want := []withNote[string]{{0, nil, 0}, {1, new("one"), 10}, {2, nil, 20}}
+	if got := rowsOf[withNote[string]](t, data); !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v", got)
+	}
+}
