@@ -114,12 +114,7 @@ func (b *backend) syncStaged(staged *os.File) error {
 	return staged.Sync()
 }
 
-var group syncGroup
-
 func (b *backend) syncObject(path string) error {
-	if os.Getenv("TAMP_STORE_SYNCFS") != "" {
-		return group.sync()
-	}
 	b.syncing <- struct{}{}
 	defer func() { <-b.syncing }()
 	// The object is absent only if a delete overtook this write.

@@ -71,11 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := (meta.XattrMeta{}).Test(cfg.Dir); err != nil {
 		return fmt.Errorf("cannot keep objects in %s: %w; choose a folder on ext4, XFS, Btrfs or APFS", cfg.Dir, err)
 	}
-	var attributes meta.MetadataStorer = meta.XattrMeta{}
-	if os.Getenv("TAMP_STORE_LEAN") != "" {
-		attributes = leanMeta{}
-	}
-	files, err := posix.New(cfg.Dir, attributes, posix.PosixOpts{
+	files, err := posix.New(cfg.Dir, meta.XattrMeta{}, posix.PosixOpts{
 		ValidateBucketNames: true,
 		Concurrency:         maxDiskCalls,
 		IOBufferSize:        64 << 10,
