@@ -11,14 +11,14 @@ import (
 )
 
 type demoCmd struct {
-	Jobs uint `placeholder:"N" help:"The size of the backfill, in jobs of 10 files. Default: 400 for each core, up to 4000."`
+	Jobs uint `placeholder:"N" help:"The size of the backfill, in jobs of 10 files. Default: 400 for each core, up to 1600."`
 }
 
 func (c *demoCmd) Run(ctx context.Context, out *console) error {
 	outliveReader()
 	jobs := int(c.Jobs)
 	if jobs == 0 {
-		jobs = min(400*runtime.GOMAXPROCS(0), 4000)
+		jobs = min(400*runtime.GOMAXPROCS(0), 1600) // Beyond that the disk sets the pace.
 	}
 	return demo.Run(ctx, jobs, out.stdout)
 }
