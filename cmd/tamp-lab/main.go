@@ -1,9 +1,10 @@
-// Command tamp-lab runs benchmarks against a Tamp cluster. docs/lab.md describes them.
+// Command tamp-lab runs benchmarks and fault tests against a Tamp cluster. docs/lab.md and docs/chaos.md describe them.
 package main
 
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime"
@@ -11,16 +12,21 @@ import (
 	"syscall"
 
 	"github.com/quarrystone/tamp/internal/lab"
+	"github.com/quarrystone/tamp/internal/lab/chaos"
 )
 
 const usage = `Usage: tamp-lab COMMAND
 
   bench   Measure a scenario and check its outcome. See tamp-lab bench --help.
+  chaos   Break a cluster under load, and check every promise. See tamp-lab chaos --help.
 `
 
+var commands = map[string]func(ctx context.Context, args []string, stdout, stderr io.Writer) error{"bench": lab.Bench, "chaos": chaos.Main}
+
 func main() {
+	chaos.RunIfChild()
 	lab.RunIfChild()
-	if len(os.Args) < 2 || os.Args[1] != "bench" {
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprint(os.Stderr, usage)
 		os.Exit(2)
 	}
@@ -30,7 +36,7 @@ func main() {
 	debug.SetGCPercent(400)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := lab.Bench(ctx, os.Args[2:], os.Stdout, os.Stderr)
+	err := commands[os.Args[1]](ctx, os.Args[2:], os.Stdout, os.Stderr)
 	stop()
 	runtime.KeepAlive(ballast)
 	if err != nil {
