@@ -141,22 +141,31 @@ func (n *node) text(original arrow.DataType) string {
 	return n.groupText(original) + suffix
 }
 
-func (n *node) groupText(original arrow.DataType) string {
+// contents returns the element of a list, or the key and value of a map, in the standard layout. Otherwise it returns nil.
+func (n *node) contents() []*node {
+	if len(n.children) != 1 || n.children[0].repetition() != footer.Repeated {
+		return nil
+	}
 	_, isList := n.logical.(*footer.ListType)
 	_, isMap := n.logical.(*footer.MapType)
+	if inner := n.children[0]; isList && len(inner.children) == 1 && inner.Name != "array" || isMap && len(inner.children) == 2 {
+		return inner.children
+	}
+	return nil
+}
+
+func (n *node) groupText(original arrow.DataType) string {
 	// Writers differ in what they call the inner parts of a list or a map, so those names are left out.
-	if len(n.children) == 1 && n.children[0].repetition() == footer.Repeated {
-		switch inner := n.children[0].children; {
-		case isList && len(inner) == 1 && n.children[0].Name != "array":
-			size := ""
-			if fixed, ok := original.(*arrow.FixedSizeListType); ok {
-				size = fmt.Sprintf("(%d)", fixed.Len())
-			}
-			return fmt.Sprintf("LIST%s<%s>", size, inner[0].text(arrowChild(original, 0)))
-		case isMap && len(inner) == 2:
-			entry := arrowChild(original, 0)
-			return fmt.Sprintf("MAP<%s, %s>", inner[0].text(arrowChild(entry, 0)), inner[1].text(arrowChild(entry, 1)))
+	switch inner := n.contents(); len(inner) {
+	case 1:
+		size := ""
+		if fixed, ok := original.(*arrow.FixedSizeListType); ok {
+			size = fmt.Sprintf("(%d)", fixed.Len())
 		}
+		return fmt.Sprintf("LIST%s<%s>", size, inner[0].text(arrowChild(original, 0)))
+	case 2:
+		entry := arrowChild(original, 0)
+		return fmt.Sprintf("MAP<%s, %s>", inner[0].text(arrowChild(entry, 0)), inner[1].text(arrowChild(entry, 1)))
 	}
 	kind := "STRUCT"
 	if n.logical != nil {

@@ -3,39 +3,41 @@
 import datetime as dt
 import random
 import sys
-import traceback
 import uuid
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 import duckdb
-import pyarrow as pa
-import pyarrow.parquet as pq
+import pyarrow as pa  # type: ignore[import-untyped,unused-ignore]
+import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
 
+Maker = Callable[[], Any]
 rng = random.Random(1)
 
 
-def signed(bits):
+def signed(bits: int) -> Callable[[], int]:
     return lambda: rng.randrange(-(2 ** (bits - 1)), 2 ** (bits - 1))
 
 
-def text():
+def text() -> str:
     return "".join(rng.choices("ab\0é𝄞", k=rng.randrange(5)))
 
 
-def real():
+def real() -> float:
     return rng.choice([0.0, -0.0, float("nan"), float("inf"), float("-inf"), rng.uniform(-9, 9), rng.uniform(-9, 9)])
 
 
-def maybe(make):
+def maybe(make: Maker) -> Any:
     return None if rng.random() < 0.2 else make()
 
 
-def some(make):
+def some(make: Maker) -> Maker:
     return lambda: [maybe(make) for _ in range(rng.randrange(4))]
 
 
-SORTABLE = {
+SORTABLE: dict[str, tuple[Any, Maker]] = {
     "bool": (pa.bool_(), lambda: rng.random() < 0.5),
     "i8": (pa.int8(), signed(8)),
     "i32": (pa.int32(), signed(32)),
@@ -60,7 +62,7 @@ SORTABLE = {
     "ts_zone": (pa.timestamp("us", "Asia/Tokyo"), signed(50)),
     "duration": (pa.duration("ms"), signed(32)),
 }
-OTHERS = {
+OTHERS: dict[str, tuple[Any, Maker]] = {
     "null": (pa.null(), lambda: None),
     "f16": (pa.float16(), lambda: float(rng.randrange(-9, 9))),
     "dec60": (pa.decimal256(60, 1), lambda: Decimal(signed(80)())),
@@ -81,7 +83,7 @@ OTHERS = {
 ALL = SORTABLE | OTHERS
 
 
-def table(n, columns):
+def table(n: int, columns: Iterable[str]) -> Any:
     ids = pa.array([rng.randrange(500) for _ in range(n)], pa.int64())
     fields = [pa.field("id", pa.int64(), nullable=False, metadata={"unit": "one", "PARQUET:field_id": "7"})]
     arrays = [ids]
@@ -92,7 +94,7 @@ def table(n, columns):
     return pa.table(arrays, schema=pa.schema(fields, metadata={"owner": "test"}))
 
 
-def by(sort_by):
+def by(sort_by: str) -> list[tuple[str, str]]:
     return [(name, "ascending") for name in sort_by.split()]
 
 
@@ -105,21 +107,29 @@ DUCK = """select i % 97 as id, nullif(i % 5, 0)::utinyint u8, (i * 1e12)::bigint
     from range({start}, {start} + {n}) t(i) order by {order}"""
 
 
-def write(root):
-    def case(name, sort_by):
+def write(root: Path) -> None:
+    def case(name: str, sort_by: str) -> list[Path]:
         folder = root / name
         folder.mkdir()
         (folder / "sort_by").write_text(sort_by)
         return [folder / f"in{i}.parquet" for i in range(3)]
 
-    def arrow_case(name, sort_by, columns, n=300, **options):
+    def arrow_case(name: str, sort_by: str, columns: Iterable[Iterable[str]], n: int = 300, **options: Any) -> None:
         for path, names in zip(case(name, sort_by), columns):
             pq.write_table(table(n, names).sort_by(by(sort_by)), path, **options)
 
     for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]:
         arrow_case(f"pyarrow-{codec}", "str id", [ALL] * 3, compression=codec, row_group_size=120)
     arrow_case("pyarrow-small-pages", "id", [ALL] * 3, data_page_size=64, write_batch_size=7, write_page_checksum=True)
-    arrow_case("pyarrow-v2-pages", "id", [ALL] * 3, data_page_version="2.0", write_page_index=True, data_page_size=64, write_batch_size=7)
+    arrow_case(
+        "pyarrow-v2-pages",
+        "id",
+        [ALL] * 3,
+        data_page_version="2.0",
+        write_page_index=True,
+        data_page_size=64,
+        write_batch_size=7,
+    )
     arrow_case("pyarrow-plain", "id", [ALL] * 3, use_dictionary=False, use_compliant_nested_type=False)
     arrow_case("pyarrow-no-arrow-schema", "id", [ALL] * 3, store_schema=False)
     arrow_case("pyarrow-int96", "id", [["ts", "u32"]] * 3, use_deprecated_int96_timestamps=True, version="1.0")
@@ -141,29 +151,47 @@ def write(root):
         for path, kind in zip(case(f"refused-{name}", "id"), [kinds[0], *kinds]):
             pq.write_table(pa.table({"id": [1], "v": pa.array([1], kind)}), path)
 
-    for codec, version in [("snappy", "v1"), ("zstd", "v2"), ("gzip", "v2"), ("lz4", "v1"), ("brotli", "v1"), ("uncompressed", "v2")]:
+    for codec, version in [
+        ("snappy", "v1"),
+        ("zstd", "v2"),
+        ("gzip", "v2"),
+        ("lz4", "v1"),
+        ("brotli", "v1"),
+        ("uncompressed", "v2"),
+    ]:
         for i, path in enumerate(case(f"duckdb-{codec}-{version}", "s id")):
             query = DUCK.format(start=i * 3000, n=5000, order="s, id")
-            duckdb.sql(f"copy ({query}) to '{path}' (compression {codec}, parquet_version {version}, row_group_size 2048)")
+            duckdb.sql(
+                f"copy ({query}) to '{path}' (compression {codec}, parquet_version {version}, row_group_size 2048)"
+            )
     for name in ["uid", "d30", "d18", "tz"]:
         for i, path in enumerate(case(f"duckdb-by-{name}", name)):
             duckdb.sql(f"copy ({DUCK.format(start=i * 300, n=500, order=name)}) to '{path}'")
 
+    # The output needs an Arrow schema for pyarrow's columns, and so for DuckDB's too.
+    first, second, third = case("mixed-columns", "id")
+    for path in (first, third):
+        ours = table(50, ["ts_zone", "duration", "large_str"]).sort_by("id")
+        pq.write_table(ours.cast(ours.schema.set(0, pa.field("id", pa.int64()))), path)
+    duckdb.sql(f"copy ({DUCK.format(start=0, n=50, order='id')}) to '{second}'")
+
     first, second, third = case("mixed-writers", "id")
-    shared = pa.table({"id": [1, 2], "s": ["a", None], "l": [[1], []], "t": [dt.datetime(2020, 1, 1, tzinfo=dt.UTC)] * 2})
+    shared = pa.table(
+        {"id": [1, 2], "s": ["a", None], "l": [[1], []], "t": [dt.datetime(2020, 1, 1, tzinfo=dt.UTC)] * 2}
+    )
     pq.write_table(shared, first)
     duckdb.sql(f"copy (from shared) to '{second}'")
     pq.write_table(shared, third, use_compliant_nested_type=False)
 
 
-def same(got, want):
+def same(got: Any, want: Any) -> bool:
     # NaN equals nothing, and the two zeros equal each other, so floats are compared as text.
     if pa.types.is_floating(got.type) or pa.types.is_dictionary(got.type):
         return repr(got.to_pylist()) == repr(want.to_pylist())
-    return got.equals(want)
+    return bool(got.equals(want))
 
 
-def check(folder):
+def check(folder: Path) -> None:
     inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
     assert len(outputs) == 1, outputs
     sort_by = (folder / "sort_by").read_text()
@@ -173,7 +201,9 @@ def check(folder):
         want = want.sort_by(by(sort_by))
     assert sorted(got.column_names) == sorted(want.column_names)
     for name in want.column_names:
-        assert got.schema.field(name).equals(want.schema.field(name), check_metadata=folder.name != "mixed-writers"), name
+        assert got.schema.field(name).equals(
+            want.schema.field(name), check_metadata=not folder.name.startswith("mixed")
+        ), name
         assert "uid" in sort_by or same(got[name], want[name]), name
     assert got.schema.metadata == want.schema.metadata
     if not folder.name.startswith(("added", "mixed")):
@@ -199,13 +229,8 @@ if __name__ == "__main__":
     command, root = sys.argv[1], Path(sys.argv[2])
     if command == "write":
         write(root)
-        sys.exit()
-    failed = False
-    for folder in sorted(root.iterdir()):
-        try:
+    else:
+        for folder in sorted(root.iterdir()):
+            print(folder.name)
             if not folder.name.startswith("refused"):
                 check(folder)
-        except Exception:
-            failed = True
-            print(folder.name, traceback.format_exc(limit=2))
-    sys.exit(failed)
