@@ -215,6 +215,22 @@ func TestOnlyNamesThatThisClusterIssuedAreDeleted(t *testing.T) {
 	})
 }
 
+// A sweep lists only its own folder, but an override can come between the listing and the judgment.
+func TestAPathOfAnotherIncarnationIsNeverAnOrphan(t *testing.T) {
+	inWorld(t, func(w *world) {
+		l := w.beginIngest("t")
+		w.release(l)
+		seen := NewSeen("tamp")
+		seen.Add(l.prefix + "0")
+		seen.Add(strings.Replace(l.prefix, "a1", "b2", 1) + "0")
+		w.look(func(c *catalog.Catalog) {
+			if got := seen.Sweep(c).Orphans(seen.Paths()); !slices.Equal(got, seen.Paths()[:1]) {
+				w.Errorf("orphans: %v", got)
+			}
+		})
+	})
+}
+
 func TestPausingDeletingStopsBothKinds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.pauseDeleting(true)
