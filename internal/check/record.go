@@ -16,7 +16,8 @@ type name struct {
 	tables  []*table
 	pins    []*lease
 	cancels map[uint64]time.Duration
-	altered bool
+	// altered is when a change of policy or a pause was first asked for.
+	altered time.Duration
 }
 
 type table struct {
@@ -202,7 +203,8 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 			c.seeTable(at, e.GetTable().GetId(), e.GetTable().GetSpec())
 		}
 	case *Admin_Alter:
-		c.name(request.Alter.GetTable()).altered = true
+		n := c.name(request.Alter.GetTable())
+		n.altered = min(n.altered, at.sent)
 	case *Admin_Drop:
 		t := c.table(request.Drop.GetId())
 		t.dropSent = min(t.dropSent, at.sent)
@@ -220,7 +222,7 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 func (c *Checker) name(text string) *name {
 	n := c.names[text]
 	if n == nil {
-		n = &name{cancels: map[uint64]time.Duration{}}
+		n = &name{cancels: map[uint64]time.Duration{}, altered: never}
 		c.names[text] = n
 	}
 	return n

@@ -99,7 +99,7 @@ func (c *Checker) waitingRooms() map[string]waitingRoom {
 func (c *Checker) checkTimeBounds() {
 	rooms := c.waitingRooms()
 	for _, l := range c.leaseOrder {
-		if l.kind != attempt || len(l.inputs) == 0 || l.name.altered {
+		if l.kind != attempt || len(l.inputs) == 0 {
 			continue
 		}
 		room := rooms[l.table.spec.GetFormat()]
@@ -166,7 +166,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		bound, grown = longer, longer > bound
 	}
 	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) ||
-		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound {
+		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || min(l.table.dropSent, l.name.altered) < bound {
 		return
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]

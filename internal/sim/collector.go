@@ -14,7 +14,7 @@ type sweeper struct{ *host }
 
 func startCollector(h *host) {
 	c := sweeper{h}
-	c.repeat(250*ms, c.collect)
+	c.repeat(c.plan.collectGap, c.collect)
 	c.repeat(800*ms, c.sweep)
 }
 

@@ -55,7 +55,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 func (o *operator) rest() {
 	o.after(o.between(0, 300*ms), func() {
 		switch spec := o.anyTable(); {
-		case o.weather.operating > 0:
+		case o.weather.operating > 0 || o.plan.idleOperator:
 		case o.plan.overrides && o.pausedByOverride() != nil:
 			o.reach("deleting resumed after an override")
 			o.weather.operating++

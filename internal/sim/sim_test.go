@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,33 @@ func TestSeeds(t *testing.T) {
 		if summary.Reached[state] == 0 {
 			t.Errorf("no seed reached %q, so the faults no longer bite", state)
 		}
+	}
+}
+
+// Some promises can be broken only narrowly, in conditions that few seeds draw.
+func TestNarrowConditions(t *testing.T) {
+	for name, narrow := range map[string]func(*plan){
+		"a calm in which leases run out beside idle slots": func(p *plan) {
+			p.faults, p.mischief, p.slots, p.ingestGap = nil, 3, 3, 300*ms
+			p.genesis.Settings.LeaseMs, p.idleOperator = 1500, true
+		},
+		"slow commits under listings and an eager collector": func(p *plan) {
+			p.faults = slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return kind.name != "slow disk" })
+			p.faultGap, p.ingestGap, p.collectGap, p.mischief = time.Second, 100*ms, 20*ms, 1000
+			p.genesis.Settings.DeleteDelayMs = 300
+			p.genesis.Members, p.genesis.Shards, p.genesis.Replicas = p.genesis.GetMembers()[:1], 1, 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(40) {
+				w := newWorld(seed, nil)
+				narrow(w.plan)
+				if w.play(); w.err != nil {
+					t.Errorf("seed %d: %v", seed, w.err)
+				}
+			}
+		})
 	}
 }
 

@@ -216,9 +216,10 @@ type plan struct {
 	writers, workers, slots int
 	snapshotFloor           uint64
 	// Each is the longest of a range.
-	netDelay, syncTime, ingestGap time.Duration
+	netDelay, syncTime, ingestGap, collectGap time.Duration
 	// mischief is how rare a client's misdeeds are, as one in so many.
-	mischief int
+	mischief     int
+	idleOperator bool
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
@@ -241,7 +242,7 @@ func (w *world) drawPlan() *plan {
 		writers: 1 + w.IntN(3), workers: 2 + w.IntN(2), slots: 1 + w.IntN(3),
 		snapshotFloor: pick[uint64](w, 500, 4000, 4000, 0),
 		netDelay:      pick(w, 200*us, 2*ms, 10*ms), syncTime: pick(w, 200*us, 4*ms, 25*ms),
-		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), mischief: pick(w, 5, 15, 50),
+		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), collectGap: 250 * ms, mischief: pick(w, 5, 15, 50),
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
 	p.overrides = w.oneIn(6)
