@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
-
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"

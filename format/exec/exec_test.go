@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -88,7 +89,7 @@ func TestMisbehavingProgramFailsItsAttemptAndUploadsNothing(t *testing.T) {
 		`true`:                            "one JSON result",
 		`echo starting; result x`:         `"starting`,
 		`result x; echo done`:             "text follows",
-		`echo '{"fiels":[]}'`:             "fiels",
+		`echo '{"outputs":[]}'`:           "unknown field",
 		`echo '{}'`:                       `no "files"`,
 		`yes`:                             "printed more than",
 		`result x`:                        "did not write",
@@ -154,7 +155,10 @@ func TestNoChildOutlivesTheAttempt(t *testing.T) {
 			t.Errorf("%s: the attempt succeeded", test.then)
 		}
 		select {
-		case <-gone:
+		case err := <-gone:
+			if !errors.Is(err, io.EOF) {
+				t.Fatal(err)
+			}
 		case <-time.After(time.Minute):
 			t.Fatalf("%s: the child still runs", test.then)
 		}
