@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -72,12 +70,11 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 }
 
 func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args []string, err error) {
-	if cfg.syncDelay > 0 {
-		file := filepath.Join(started.Dir, "sync-delay")
-		if err := os.WriteFile(file, []byte(cfg.syncDelay.String()), 0o600); err != nil {
+	if cfg.syncDelay > 0 || cfg.slowSync > 0 {
+		if err := local.SetSyncDelay(cfg.syncDelay, started.Nodes[node]); err != nil {
 			return nil, err
 		}
-		args = append(args, "--test-sync-delay-file", file)
+		args = started.Nodes[node].SyncDelayArgs()
 	}
 	if cfg.fault != faultCut {
 		return args, nil

@@ -48,6 +48,7 @@ type config struct {
 	gap             time.Duration
 	hotResults      int
 	fault, victim   string
+	slowSync        time.Duration
 	files, bigFiles int
 	scale           float64
 }
@@ -78,7 +79,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.shards, "shards", c.shards, "shards of the cluster")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard (default: as for tamp init)")
 	f.DurationVar(&c.syncDelay, "sync-delay", 0, "time added to every sync of the log")
-	f.DurationVar(&c.deleteDelay, "delete-delay", 0, "how long replaced files stay (default: as for tamp init)")
+	f.DurationVar(&c.deleteDelay, "delete-delay", c.deleteDelay, "how long replaced files stay (default: as for tamp init)")
 	f.DurationVar(&c.lease, "lease", 0, "length of a lease (default: as for tamp init)")
 
 	f.IntVar(&c.jobs, "jobs", c.jobs, "jobs to make possible; 0 goes on for --duration")

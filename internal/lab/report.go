@@ -64,6 +64,7 @@ type report struct {
 	*idleReport
 	*hotTableReport
 	*failoverReport
+	*overloadReport
 	*listReport
 	*scaleReport
 

@@ -84,7 +84,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 				c.network, linkErr = links.Open(append(started.Addresses(), ""))
 			}
 			floor := int(cfg.rate) * snapshotBytesPerJobRate / cfg.shards
-			args := []string{"--test-sync-delay-file", syncDelayFile(started, node), "--test-snapshot-floor", fmt.Sprint(floor + 1)}
+			args := append(started.Nodes[node].SyncDelayArgs(), "--test-snapshot-floor", fmt.Sprint(floor+1))
 			for to, peer := range started.Nodes {
 				if to != node && linkErr == nil {
 					args = append(args, "--peer-address", peer.Name+"="+c.network.Address(node, to))
@@ -113,10 +113,6 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 
 // clients is the clients' end of the network.
 func (c *cluster) clients() int { return len(c.Nodes) }
-
-func syncDelayFile(c *local.Cluster, node int) string {
-	return filepath.Join(c.Dir, c.Nodes[node].Name+".sync-delay")
-}
 
 func (c *cluster) close() (err error) {
 	if c.inspector != nil {

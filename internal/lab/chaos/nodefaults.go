@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/check"
 	"github.com/quarrystone/tamp/internal/lab/links"
+	"github.com/quarrystone/tamp/internal/local"
 )
 
 const (
@@ -91,9 +92,8 @@ func onEveryNode(inject injection) injection {
 }
 
 func (v victim) slowDisk() (func() error, error) {
-	file := syncDelayFile(v.cluster.Cluster, v.node)
 	delay := between(v.random, 100*time.Millisecond, time.Second)
-	return func() error { return os.Remove(file) }, os.WriteFile(file, []byte(delay.String()), 0o600)
+	return func() error { return local.SetSyncDelay(0, v.process) }, local.SetSyncDelay(delay, v.process)
 }
 
 // reboot loses the sync marker, and keeps the disk.
