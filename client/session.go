@@ -186,6 +186,9 @@ func (s *session) take(st *stream) (frame []sending) {
 			continue
 		}
 		bytes += size
+		if c.asked.IsZero() && s.client.config.Observe != nil {
+			c.asked = time.Now() // A decline or a release that the session made itself.
+		}
 		s.lastID++
 		c.id, c.waited = s.lastID, 0
 		wire := &wires[taken]

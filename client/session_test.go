@@ -240,6 +240,22 @@ func TestClientsSpreadEvenly(t *testing.T) {
 	})
 }
 
+func TestObserverIsToldWhenTheSessionsOwnCallsWereAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := scripted.New(t, 2)
+		c := cluster.Client(func(config *client.Config) {
+			config.Observe = func(e client.Event) {
+				if e.Asked.IsZero() {
+					t.Errorf("%v has no time at which it was asked", e.Call)
+				}
+			}
+		})
+		c.Send(func(*tampv1.Call, *tampv1.Answer) {}, &tampv1.Call{Request: &tampv1.Call_Poll{Poll: &tampv1.PollRequest{}}})
+		cluster.Expect("poll").Node.Silent.Store(true)
+		cluster.Expect("decline poll")
+	})
+}
+
 func TestObserverSeesEveryCopyAndTheWholeWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
