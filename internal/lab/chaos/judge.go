@@ -113,7 +113,8 @@ func judge(c config) (*report, error) {
 	}
 	verdict := checker.Finish()
 	r.Acknowledged, r.Checked, r.figures = verdict.Acknowledged, verdict.Verified, seen.figures(f)
-	r.Details = append(verdict.Violations, f.Findings...)
+	r.Details = verdict.Violations
+	r.Details = append(r.Details, f.Findings...)
 	if r.TimeBounds {
 		r.Details = append(r.Details, seen.healthyLeasesLost()...)
 	}

@@ -14,8 +14,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Stalls of at least this length are listed.
-const longStall = 500 * time.Millisecond
+const (
+	// Stalls of at least this length are listed.
+	longStall = 500 * time.Millisecond
+	// A grant that a worker reads this soon after a pause may have waited in its socket all along.
+	wakeUp = time.Second
+)
 
 // A survey takes from a history what the figures and the timeline need.
 type survey struct {
@@ -44,7 +48,8 @@ type period struct {
 
 type attempt struct {
 	token
-	worker  string
+	worker string
+	// granted is a little before the worker read the grant.
 	granted time.Duration
 	// commit runs from the result's first send to its first verdict. It is zero if there was none.
 	commit              span
@@ -73,7 +78,7 @@ func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *
 	t := cmp.Or(answer.GetLease().GetToken(), call.GetCommit().GetToken(), call.GetRenew().GetToken(), call.GetRelease().GetToken())
 	key, verdict := token{t.GetShard(), t.GetCounter()}, answer.GetVerdict().GetKind()
 	if answer.GetLease().GetJob() != nil {
-		s.attempts[key] = &attempt{token: key, worker: client, granted: at.to}
+		s.attempts[key] = &attempt{token: key, worker: client, granted: max(at.from, at.to-wakeUp)}
 	}
 	if call.GetCommit() != nil && answer.GetVerdict() != nil {
 		s.verdicts[strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_KIND_"))]++
@@ -115,7 +120,7 @@ func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 		if a.lost == 0 || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
 			continue
 		}
-		text := fmt.Sprintf("%s was running, yet lost the lease that it got at %v by %v", a.worker, a.granted, a.lost)
+		text := fmt.Sprintf("%s was running, yet lost the lease that it got after %v by %v", a.worker, a.granted, a.lost)
 		violations = append(violations, check.Violation{Promise: 7, Rule: "healthy lease lost", Text: text, Events: []int{a.lostEvent}})
 	}
 	return violations[:min(len(violations), maxFindings)]

@@ -46,7 +46,7 @@ func drawTimeline(r *report, f facts, seen *survey) []byte {
 	t := &timeline{span: span{f.Began, f.Ended + min(f.Ended-f.Began, time.Minute)/6}, bottom: lanesTop + laneHeight*float64(len(kinds))}
 	fmt.Fprintf(t, `<svg xmlns="http://www.w3.org/2000/svg" width="%g" height="%g" font-family="sans-serif" font-size="12">`+"\n", plotLeft+plotWidth+30, t.bottom+50)
 	t.box(0, 0, plotLeft+plotWidth+30, t.bottom+50, "#ffffff", 1)
-	t.text(plotLeft, 24, "start", fmt.Sprintf("Seed %d: %d nodes, %d shards of %d replicas, %g jobs/s offered, real files. %d faults, %d results acknowledged, %d violations.",
+	t.text(plotLeft, 24, "start", fmt.Sprintf("Seed %d. Nodes: %d, shards: %d, replicas: %d. %g jobs/s offered, real files. %d faults, %d results acknowledged, %d violations.",
 		r.Seed, r.Nodes, r.Shards, r.Replicas, r.Rate, r.Faults, r.Acknowledged, r.Violations))
 	t.drawFaults(seen.periods, kinds)
 	t.drawTimeAxis()
@@ -82,9 +82,9 @@ func (t *timeline) rule(y float64, label, color string) {
 
 func (t *timeline) drawTimeAxis() {
 	step := time.Second
-	for _, times := range []time.Duration{5, 2, 3, 2, 5, 2, 6} {
+	for _, times := range []int{5, 2, 3, 2, 5, 2, 6} {
 		if t.length() > 20*step {
-			step *= times
+			step *= time.Duration(times)
 		}
 	}
 	for at := t.from.Truncate(step) + step; at < t.to; at += step {
