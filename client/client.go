@@ -41,7 +41,9 @@ type Config struct {
 	Addresses []string
 	// InOrder tries Addresses in the order given. By default clients spread evenly over them.
 	InOrder bool
-	// DialOptions follow the client's own, so they can add TLS, credentials and interceptors.
+	// Credential is needed by a secured cluster, and turns TLS on.
+	Credential *Credential
+	// DialOptions follow the client's own, so they can add a dialer or interceptors.
 	DialOptions []grpc.DialOption
 	// Observe sees every call of the session as it is sent or resent, and every answer before it takes effect.
 	// It is called from several goroutines and must not block.
@@ -152,7 +154,7 @@ func (config Config) dial(address string) (*node, error) {
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 			MinConnectTimeout: 3 * time.Second,
 		}),
-	}, config.DialOptions...)
+	}, slices.Concat(config.Credential.dialOptions(), config.DialOptions)...)
 	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return nil, fmt.Errorf("address %q: %w", address, err)

@@ -47,7 +47,7 @@ func (r read[Resp]) ofShard(ctx context.Context, s *Service, genesis *tampv1.Gen
 	if s.node.Hosts(id) || relayed(ctx) != "" {
 		return r.local(id)
 	}
-	ctx = metadata.AppendToOutgoingContext(ctx, shardHeader, strconv.FormatUint(uint64(id), 10))
+	ctx = markRelayed(ctx, id)
 	members := shard.Members(genesis, id)
 	first := rand.IntN(len(members))
 	var err error
@@ -111,6 +111,10 @@ func (r read[Resp]) relay(ctx context.Context, conn grpc.ClientConnInterface, la
 		}
 	}
 	return true, ignoreEOF(err)
+}
+
+func markRelayed(ctx context.Context, shard uint32) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, shardHeader, strconv.FormatUint(uint64(shard), 10))
 }
 
 func relayed(ctx context.Context) (shard string) {

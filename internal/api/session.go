@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/door"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -33,7 +34,7 @@ type session struct {
 	service *Service
 	stream  tampv1.Tamp_SessionServer
 	shards  uint32
-	owner   uint64
+	caller  access.Caller
 	door    *node.Session
 	// Each holds at most one signal: the writer has work; the reader may have room.
 	work, room chan struct{}
@@ -88,11 +89,11 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
 	}
 	se := &session{
-		service: s, stream: stream, shards: genesis.Shards, owner: ownerOf(stream.Context()),
+		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()),
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		open: make(map[uint64]weight),
 	}
-	if se.door, err = s.node.OpenSession(first.Session, se.owner, se.deliver); err != nil {
+	if se.door, err = s.node.OpenSession(first.Session, se.caller.Owner, se.deliver); err != nil {
 		return statusOfFault(err)
 	}
 	defer se.close()
@@ -106,8 +107,8 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 	return se.write()
 }
 
-// ownerOf names the caller's credential. There are no credentials yet, so every lease is anyone's.
-func ownerOf(context.Context) uint64 { return 0 }
+// ownerOf names the caller's credential.
+func ownerOf(ctx context.Context) uint64 { return access.CallerOf(ctx).Owner }
 
 func (se *session) read(req *tampv1.SessionRequest) (err error) {
 	for err == nil {
@@ -129,6 +130,9 @@ func (se *session) submit(requested []*tampv1.Call) error {
 	var refused []*tampv1.Answer
 	for _, c := range requested {
 		call, refusal := door.CallOf(c, se.shards)
+		if denial := se.caller.Refusal(c); denial != nil {
+			refusal = denial
+		}
 		if refusal != nil {
 			refused = append(refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 			continue
@@ -206,7 +210,7 @@ func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
 	}
 	se.mu.Unlock()
 	if closed {
-		se.service.handBack(se.owner, outcomes)
+		se.service.handBack(se.caller.Owner, outcomes)
 	}
 	signal(se.work)
 }
@@ -270,7 +274,7 @@ func (se *session) send(batch *queue) error {
 			}
 		}
 		if err := se.stream.Send(resp); err != nil {
-			se.service.handBack(se.owner, unsent)
+			se.service.handBack(se.caller.Owner, unsent)
 			return err
 		}
 		if next == nil {
@@ -286,7 +290,7 @@ func (se *session) close() {
 	unsent := se.queued.outcomes
 	se.queued = queue{}
 	se.mu.Unlock()
-	se.service.handBack(se.owner, unsent)
+	se.service.handBack(se.caller.Owner, unsent)
 }
 
 func signal(c chan<- struct{}) {

@@ -38,6 +38,7 @@ type Catalog struct {
 	// The last is the current one.
 	incarnations []uint32
 	settings     *tampv1.Settings
+	credentials  *tampv1.CredentialList
 	timeMs       int64
 	// The last number issued of each kind.
 	lastTable, lastJob, lastCounter uint64
@@ -130,6 +131,10 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.collected(op.Collected)
 	case *wire.Command_Reincarnate:
 		return c.reincarnate(op.Reincarnate)
+	case *wire.Command_CreateCredential:
+		return c.createCredential(op.CreateCredential)
+	case *wire.Command_RevokeCredential:
+		return c.revokeCredential(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:
 		return c.createTable(op.CreateTable.GetSpec())
 	case *wire.Command_AlterTable:

@@ -66,6 +66,10 @@ func Check(cmd *wire.Command) error {
 		return atMost("the number of declined polls", len(op.Decline.GetPolls()), maxDeclinedPolls)
 	case *wire.Command_Collected:
 		return nil
+	case *wire.Command_CreateCredential:
+		return checkCredential(op.CreateCredential)
+	case *wire.Command_RevokeCredential:
+		return checkCredentialName(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:
 		return checkSpec(op.CreateTable.GetSpec())
 	case *wire.Command_AlterTable:

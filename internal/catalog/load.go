@@ -29,6 +29,7 @@ func Load(from io.Reader) (*Catalog, error) {
 		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
 	}
 	c := New(h.GetShard(), 0, h.GetSettings())
+	c.credentials = h.GetCredentials()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastDueMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastDueMs(), h.GetLastJob(), h.GetLastCounter()
 	r.repeat(h.GetTables(), c.loadTable)

@@ -53,7 +53,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		f.pages = append(f.pages, *p)
 	}
 	f.header = &wire.CatalogHeader{
-		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings,
+		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 	}

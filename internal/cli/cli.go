@@ -29,11 +29,13 @@ type commands struct {
 	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
 	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
 
-	Status statusCmd `cmd:"" group:"Operate" help:"Show the members and the backlog."`
-	Jobs   jobsCmd   `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
-	Config configCmd `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
-	Node   nodeCmd   `cmd:"" group:"Operate" help:"Act on one coordinator."`
+	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog."`
+	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
+	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
+	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
+	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`
 
+	Secure  secureCmd  `cmd:"" group:"Deploy" help:"Make the keys and the root credential of a secured cluster."`
 	Server  serverCmd  `cmd:"" group:"Deploy" help:"Run a coordinator."`
 	Init    initCmd    `cmd:"" group:"Deploy" help:"Make a cluster of empty coordinators."`
 	Worker  workerCmd  `cmd:"" group:"Deploy" help:"Run a worker, which merges files."`

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,13 +37,9 @@ func (a addresses) clean() (addresses, error) {
 	return list, nil
 }
 
-// dial is the one place where a command makes a client. The logger may be nil.
-func (a addresses) dial(logger *slog.Logger) (*client.Client, error) {
-	return client.New(client.Config{Addresses: a, Logger: logger})
-}
-
 type clusterFlag struct {
 	Cluster addresses `short:"c" default:"${cluster}" placeholder:"ADDR" help:"The coordinators. The default is those of \"tamp up\"."`
+	accessFlags
 }
 
 func (f clusterFlag) dial(logger *slog.Logger) (*client.Client, addresses, error) {
@@ -50,7 +47,7 @@ func (f clusterFlag) dial(logger *slog.Logger) (*client.Client, addresses, error
 	if err != nil {
 		return nil, nil, err
 	}
-	cl, err := nodes.dial(logger)
+	cl, err := f.dialNodes(nodes, logger)
 	return cl, nodes, err
 }
 
@@ -78,6 +75,7 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 		switch r := <-replies; {
 		case r.err != nil:
 			states = append(states, trouble(r.err))
+			next = cmp.Or(accessHint(r.err), next)
 		case willDo(r.status):
 			return r.address, r.status, nil
 		case isMember(r.status):

@@ -23,6 +23,7 @@ type initCmd struct {
 	Shards        uint32 `default:"1" help:"Raft groups to spread the tables over. It cannot be changed."`
 	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
 	settingFlags
+	accessFlags
 	Timeout time.Duration `default:"30s" help:"How long to wait for the first leaders."`
 }
 
@@ -46,7 +47,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 			return usageError{err}
 		}
 	}
-	cl, err := nodes.dial(nil)
+	cl, err := c.dialNodes(nodes, nil)
 	if err != nil {
 		return err
 	}

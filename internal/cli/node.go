@@ -14,10 +14,11 @@ type overrideCmd struct {
 	Address        string        `arg:"" name:"addr" help:"The waiting node."`
 	AcceptDataLoss bool          `commandLineOnly:"" help:"Go ahead. Without this, only say what would happen."`
 	Timeout        time.Duration `default:"10s" help:"How long to wait for the node."`
+	accessFlags
 }
 
 func (c *overrideCmd) Run(ctx context.Context, out *console) error {
-	cl, err := addresses{c.Address}.dial(nil)
+	cl, err := c.dialNodes(addresses{c.Address}, nil)
 	if err != nil {
 		return err
 	}

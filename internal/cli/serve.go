@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"path/filepath"
 
+	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/store"
@@ -26,7 +28,8 @@ func (f logFlags) logger(out *console) *slog.Logger {
 type serverCmd struct {
 	Data        string            `required:"" placeholder:"DIR" help:"The folder for the log and snapshots. It is made if it is missing."`
 	Listen      string            `default:"${listen}" help:"The address for clients, peers and HTTP."`
-	Insecure    bool              `help:"Allow an address other than loopback, where anyone who can connect is an admin."`
+	Secrets     string            `placeholder:"DIR" help:"The folder \"node\" of \"tamp secure\". It turns on TLS and credentials."`
+	Insecure    bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
 	Name        string            `help:"This member's name, such as n2. Needed with --join."`
 	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
 	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, in place of the one given at init."`
@@ -37,10 +40,17 @@ type serverCmd struct {
 	TestSnapshotFloor uint64 `hidden:"" commandLineOnly:"" help:"The fewest bytes of log between two snapshots."`
 }
 
-func (c *serverCmd) Run(ctx context.Context, out *console) error {
+func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
+	var secrets *access.Secrets
+	if c.Secrets != "" {
+		if secrets, err = access.LoadSecrets(c.Secrets); err != nil {
+			return err
+		}
+	}
 	defer node.TuneGC()()
 	return server.Run(ctx, server.Config{
 		Listen:   c.Listen,
+		Secrets:  secrets,
 		Insecure: c.Insecure,
 		Node: node.Config{
 			DataDir:       c.Data,
@@ -61,7 +71,8 @@ type storeCmd struct {
 	Listen   string `default:"127.0.0.1:7403" help:"The address to serve on."`
 	Bucket   string `default:"tamp" help:"A bucket to make if it is missing."`
 	NoSync   bool   `help:"Acknowledge writes before they are on disk. A power cut can then lose committed files."`
-	Insecure bool   `help:"Allow an address other than loopback. Requests are signed, but not encrypted."`
+	Secrets  string `placeholder:"DIR" help:"A folder with tls.crt and tls.key, such as \"store\" of \"tamp secure\". It turns TLS on."`
+	Insecure bool   `help:"Allow an address other than loopback without --secrets. Requests are signed, but not encrypted."`
 	logFlags
 }
 
@@ -70,7 +81,13 @@ func (*storeCmd) Help() string {
 }
 
 func (c *storeCmd) Run(ctx context.Context, out *console) error {
+	scheme, certFile, keyFile := "http://", "", ""
+	if c.Secrets != "" {
+		scheme, certFile, keyFile = "https://", filepath.Join(c.Secrets, access.CertFile), filepath.Join(c.Secrets, access.KeyFile)
+	}
 	return store.Run(ctx, store.Config{
+		CertFile:  certFile,
+		KeyFile:   keyFile,
 		Dir:       c.Data,
 		Listen:    c.Listen,
 		Bucket:    c.Bucket,
@@ -79,7 +96,7 @@ func (c *storeCmd) Run(ctx context.Context, out *console) error {
 		NoSync:    c.NoSync,
 		Insecure:  c.Insecure,
 		Ready: func(address string) {
-			c.logger(out).Info("serving", "endpoint", "http://"+address, "bucket", c.Bucket, "sync", !c.NoSync)
+			c.logger(out).Info("serving", "endpoint", scheme+address, "bucket", c.Bucket, "sync", !c.NoSync)
 		},
 	})
 }

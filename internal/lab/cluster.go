@@ -24,9 +24,11 @@ const (
 // A cluster is the one under test.
 type cluster struct {
 	addresses []string
-	clients   []*client.Client
-	genesis   *tampv1.Genesis
-	settings  *tampv1.Settings
+	// Both are zero unless the cluster is secured.
+	login, workerLogin local.Login
+	clients            []*client.Client
+	genesis            *tampv1.Genesis
+	settings           *tampv1.Settings
 
 	// The rest is set only if the lab started the cluster.
 	local       *local.Cluster
@@ -37,7 +39,7 @@ type cluster struct {
 }
 
 func openCluster(ctx context.Context, cfg *config) (*cluster, error) {
-	c := &cluster{addresses: strings.Split(cfg.cluster, ",")}
+	c := &cluster{addresses: strings.Split(cfg.cluster, ","), login: cfg.login, workerLogin: cfg.login}
 	var err error
 	if cfg.cluster == "" {
 		err = c.start(ctx, cfg)
@@ -55,8 +57,8 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 	var prepareErr error
 	c.local, err = local.Start(ctx, local.Config{
 		Dir: cfg.dir, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas),
-		MetadataOnly: !cfg.scenario.realFiles,
-		Settings:     &tampv1.Settings{DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), LeaseMs: uint64(cfg.lease.Milliseconds())},
+		MetadataOnly: !cfg.scenario.realFiles, TLS: cfg.tls,
+		Settings: &tampv1.Settings{DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), LeaseMs: uint64(cfg.lease.Milliseconds())},
 		NodeArgs: func(started *local.Cluster, node int) []string {
 			args, err := c.nodeArgs(cfg, started, node)
 			prepareErr = errors.Join(prepareErr, err)
@@ -65,6 +67,7 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 	})
 	if err = errors.Join(prepareErr, err); err == nil {
 		c.addresses, c.credentials = c.local.Addresses(), c.local.Credentials
+		c.login, c.workerLogin = c.local.Admin, c.local.Worker
 	}
 	return err
 }
@@ -94,7 +97,7 @@ func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args 
 
 func (c *cluster) connect(ctx context.Context, s scenario) error {
 	for i := range clientsPerNode * len(c.addresses) {
-		connected, err := connect(ctx, c.addresses, i)
+		connected, err := connect(ctx, c.login, c.addresses, i)
 		if err != nil {
 			return err
 		}
@@ -117,14 +120,14 @@ func (c *cluster) connect(ctx context.Context, s scenario) error {
 }
 
 // connect returns the ith client of some kind. They take the nodes in turn, and so do those of a node that fails.
-func connect(ctx context.Context, addresses []string, i int) (*client.Client, error) {
+func connect(ctx context.Context, login local.Login, addresses []string, i int) (*client.Client, error) {
 	rotate := func(list []string, by int) []string {
 		by %= max(len(list), 1)
 		return slices.Concat(list[by:], list[:by])
 	}
 	order := rotate(addresses, i)
 	order = append(order[:1], rotate(order[1:], i/len(addresses))...)
-	c, err := client.New(client.Config{Addresses: order, InOrder: true})
+	c, err := login.Dial(client.Config{Addresses: order, InOrder: true})
 	if err != nil {
 		return nil, err
 	}

@@ -11,10 +11,15 @@ import (
 	mathrand "math/rand/v2"
 	"strings"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/local"
 )
 
 // A config describes one run. The flags in bind explain its fields.
 type config struct {
+	tls   bool
+	login local.Login
+
 	scenario scenario
 	seed     uint64
 	name     string
@@ -63,7 +68,7 @@ func defaults(s scenario) config {
 }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease"}
+var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload (default: a fresh one)")
@@ -74,6 +79,9 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.Int64Var(&c.startAt, "start-at", 0, "start the clock at this Unix time in `seconds`, together with other labs")
 
 	f.StringVar(&c.cluster, "cluster", "", "`addresses` of all the nodes of a running cluster, separated by commas (default: start one)")
+	f.StringVar(&c.login.Credential, "credential", "", "`file` of an admin credential, if --cluster names a secured cluster")
+	f.StringVar(&c.login.CA, "ca", "", "`file` of the certificates to trust, with --credential (default: the system's)")
+	f.BoolVar(&c.tls, "tls", false, "secure the cluster, with TLS and credentials")
 	f.StringVar(&c.dir, "dir", "", "keep the cluster's data and logs in this new `folder` (default: a temporary one)")
 	f.IntVar(&c.nodes, "nodes", c.nodes, "coordinators to start")
 	f.IntVar(&c.shards, "shards", c.shards, "shards of the cluster")
@@ -160,6 +168,8 @@ func (c *config) check() error {
 	switch {
 	case min(c.nodes, c.shards, c.tables, c.slots, c.connections, c.writers) < 1 || c.window <= 0 || c.duration <= 0 || !(c.scale > 0):
 		return errors.New("--nodes, --shards, --tables, --slots, --connections, --writers, --window, --duration and --scale must be above 0")
+	case c.login != local.Login{} && (c.cluster == "" || c.login.Credential == ""):
+		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
 	case min(c.jobs, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,

@@ -34,7 +34,7 @@ func (b *bench) connectFleet(ctx context.Context, resultRate float64, fail func(
 	f := &fleet{started: make(chan struct{}), processes: make([]*exec.Cmd, b.workerProcesses)}
 	ctx, f.cancel = context.WithCancel(ctx)
 	spec := workerSpec{
-		Workers: b.workers(), Addresses: b.cluster.addresses, Format: b.name, Seed: b.seed, Overwrite: b.overwrites(),
+		Workers: b.workers(), Addresses: b.cluster.addresses, Login: b.cluster.workerLogin, Format: b.name, Seed: b.seed, Overwrite: b.overwrites(),
 		JobDuration: b.jobDuration, LongJobs: b.longJobs, LongJobDuration: b.longJobDuration(), ResultRate: resultRate,
 	}
 	if b.scenario.realFiles {

@@ -146,7 +146,7 @@ func (v *volley) take(ctx context.Context, i int) (shot, *client.Slot, error) {
 
 func (v *volley) prepare(ctx context.Context, b *bench) error {
 	for i := range b.workers() {
-		c, err := connect(ctx, b.cluster.addresses, i)
+		c, err := connect(ctx, b.cluster.login, b.cluster.addresses, i)
 		if err != nil {
 			return err
 		}

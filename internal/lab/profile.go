@@ -38,7 +38,7 @@ func (b *bench) startProfiles(ctx context.Context) (stop func() error, err error
 	for node, address := range b.cluster.addresses {
 		nodes.Go(func() error {
 			for piece := 0; !stopped.Load(); piece++ {
-				profile, err := fetchProfile(ctx, address, fmt.Sprint("profile?seconds=", profileSeconds))
+				profile, err := b.cluster.fetchProfile(ctx, address, fmt.Sprint("profile?seconds=", profileSeconds))
 				if err != nil {
 					// The node may be down on purpose, and the run's figures are still good.
 					b.sayf("n%d is profiled no further: %v", node+1, err)
@@ -58,13 +58,19 @@ func (b *bench) startProfiles(ctx context.Context) (stop func() error, err error
 	}, nil
 }
 
-func fetchProfile(ctx context.Context, address, which string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/debug/pprof/"+which, nil)
+func (c *cluster) fetchProfile(ctx context.Context, address, which string) ([]byte, error) {
+	// A transport of its own uses no proxy, and leaves no connection behind.
+	scheme, transport := "http://", http.RoundTripper(&http.Transport{DisableKeepAlives: true})
+	if credential, err := c.login.Load(); err != nil {
+		return nil, err
+	} else if credential != nil {
+		scheme, transport = "https://", credential
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+"/debug/pprof/"+which, nil)
 	if err != nil {
 		return nil, err
 	}
-	// A transport of its own uses no proxy, and leaves no connection behind.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -147,7 +147,7 @@ func runScale(ctx context.Context, b *bench) error {
 // collectedStatuses first makes each node collect its garbage, so that its live heap is current.
 func (c *cluster) collectedStatuses(ctx context.Context) (statuses, error) {
 	err := parallel(ctx, len(c.addresses), len(c.addresses), func(ctx context.Context, node int) error {
-		_, err := fetchProfile(ctx, c.addresses[node], "heap?gc=1")
+		_, err := c.fetchProfile(ctx, c.addresses[node], "heap?gc=1")
 		return err
 	})
 	if err != nil {

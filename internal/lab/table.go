@@ -115,7 +115,7 @@ func (b *bench) checkTables(ctx context.Context) error {
 	defer cancel()
 	return parallel(ctx, len(b.cluster.addresses), len(b.cluster.addresses), func(ctx context.Context, node int) error {
 		address := b.cluster.addresses[node]
-		c, err := client.New(client.Config{Addresses: []string{address}})
+		c, err := b.cluster.login.Dial(client.Config{Addresses: []string{address}})
 		if err != nil {
 			return err
 		}

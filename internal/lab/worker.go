@@ -20,6 +20,7 @@ type workerSpec struct {
 	Index, Workers int
 	Slots          int
 	Addresses      []string
+	Login          local.Login
 	Format         string
 	Seed           uint64
 	// Store is nil if jobs are metadata only.
@@ -80,7 +81,7 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 			return nil, err
 		}
 	}
-	w.client, err = connect(ctx, spec.Addresses, spec.Index)
+	w.client, err = connect(ctx, spec.Login, spec.Addresses, spec.Index)
 	return w, err
 }
 

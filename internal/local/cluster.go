@@ -47,6 +47,8 @@ type Config struct {
 	Settings *tampv1.Settings
 	// MetadataOnly leaves out the store.
 	MetadataOnly bool
+	// TLS secures the coordinators. The store stays plain.
+	TLS bool
 	// Workers is the number of "tamp worker" processes to start.
 	Workers int
 	// FirstPort, if set, is the first coordinator's port. The others follow it, and then the store.
@@ -89,7 +91,9 @@ type Cluster struct {
 	Credentials Credentials
 	// Settings are those given to init, with the store's endpoint and bucket.
 	Settings *tampv1.Settings
-	// Client reaches all the nodes. Close closes it.
+	// Admin and Worker are set if the cluster is secured.
+	Admin, Worker Login
+	// Client reaches all the nodes, with the root credential if it needs one. Close closes it.
 	Client *client.Client
 
 	config     Config
@@ -204,6 +208,10 @@ func (c *Cluster) start(ctx context.Context) error {
 		// A node that finds no marker folder goes without a marker, and says so.
 		_ = os.Mkdir(c.MarkerDir(i), 0o700)
 	}
+	root, err := c.secure()
+	if err != nil {
+		return err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, p := range c.Processes() {
 		group.Go(func() error { return p.Start(groupCtx) })
@@ -211,14 +219,16 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	var err error
-	if c.Client, err = client.New(client.Config{Addresses: c.Addresses()}); err != nil {
+	if c.Client, err = root.Dial(client.Config{Addresses: c.Addresses()}); err != nil {
 		return err
 	}
 	if _, err := c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.makeLogins(ctx); err != nil {
 		return err
 	}
 	return c.AddWorkers(c.config.Workers)
@@ -229,7 +239,7 @@ func (c *Cluster) AddWorkers(n int) error {
 	for range n {
 		name := "w" + strconv.Itoa(len(c.Workers)+1)
 		args := []string{"worker", "--name", name, "--cluster", strings.Join(c.Addresses(), ",")}
-		worker, err := c.Spawn(name, append(args, c.config.WorkerArgs...)...)
+		worker, err := c.Spawn(name, slices.Concat(args, c.Worker.Args(), c.config.WorkerArgs)...)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func newHandler(n *node.Node, self grpc.ClientConnInterface) (http.Handler, error) {
+func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, error) {
 	calls, err := gateway.New(self)
 	if err != nil {
 		return nil, err

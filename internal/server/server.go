@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/api"
 	"github.com/quarrystone/tamp/internal/codec"
 	"github.com/quarrystone/tamp/internal/node"
@@ -35,7 +37,9 @@ type Config struct {
 	// Listen is the host and port for clients, peers and HTTP. The host defaults to 127.0.0.1, and
 	// port 0 takes a free one.
 	Listen string
-	// Insecure allows an address other than loopback, where anyone who can connect is an admin.
+	// Secrets, if set, turn on TLS, proof of membership and credentials.
+	Secrets *access.Secrets
+	// Insecure allows an address other than loopback without Secrets, where anyone who can connect is an admin.
 	Insecure bool
 	// Listening, if set, is called once with the bound address when the node starts to serve.
 	Listening func(net.Addr)
@@ -45,7 +49,7 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.Default())
 	log := cfg.Node.Logger
-	addr, err := resolve(cfg.Listen, cfg.Insecure)
+	addr, err := resolve(cfg.Listen, cfg.Insecure || cfg.Secrets != nil)
 	if err != nil {
 		return err
 	}
@@ -54,7 +58,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w; stop what is using the address, or choose another with --listen", err)
 	}
 	defer listener.Close()
-	if !addr.IP.IsLoopback() {
+	if cfg.Secrets != nil {
+		cfg.Node.DialOptions = append(slices.Clip(cfg.Node.DialOptions), cfg.Secrets.DialMembers())
+	} else if !addr.IP.IsLoopback() {
 		log.Warn("serving without encryption or credentials: anyone who can connect is an admin", "address", listener.Addr())
 	}
 
@@ -74,9 +80,12 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, n.Close())
 	}
 	service := api.New(n)
-	rpc := newGRPCServer(n, service)
+	sec := newSecurity(cfg.Secrets, service, log)
+	// The clients' server has no peer service, so no credential can pass for a member.
+	members, rpc := newGRPCServer(service), newGRPCServer(service, sec.serverOptions()...)
+	n.Register(members)
 	web := &http.Server{
-		Handler:           guard(handler, addr.IP.IsLoopback()),
+		Handler:           guard(sec.pages(handler), addr.IP.IsLoopback() && cfg.Secrets == nil),
 		ReadHeaderTimeout: greetingLimit,
 		IdleTimeout:       2 * time.Minute,
 		WriteTimeout:      api.MaxListingAge,
@@ -87,14 +96,16 @@ func Run(ctx context.Context, cfg Config) error {
 
 	// These listeners fail only by being closed, so no Serve has anything to report.
 	var serving sync.WaitGroup
-	grpcSide, httpSide := newSide(listener.Addr()), newSide(listener.Addr())
-	serving.Go(func() { split(listener, grpcSide, httpSide, log) })
-	serving.Go(func() { _ = rpc.Serve(grpcSide) })
+	memberSide, clientSide, httpSide := newSide(listener.Addr()), newSide(listener.Addr()), newSide(listener.Addr())
+	serving.Go(func() { split(listener, sec, memberSide, clientSide, httpSide, log) })
+	serving.Go(func() { _ = members.Serve(memberSide) })
+	serving.Go(func() { _ = rpc.Serve(clientSide) })
 	serving.Go(func() { _ = rpc.Serve(inner) })
 	serving.Go(func() { _ = web.Serve(httpSide) })
 	collecting, stopCollecting := context.WithCancel(ctx)
 	serving.Go(func() { collect(collecting, n, service, log) })
-	log.Info("listening", "address", listener.Addr())
+	serving.Go(func() { sec.run(collecting) })
+	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)
 	if cfg.Listening != nil {
 		cfg.Listening(listener.Addr())
 	}
@@ -109,6 +120,7 @@ func Run(ctx context.Context, cfg Config) error {
 	_ = listener.Close()
 	_ = web.Close()
 	rpc.Stop()
+	members.Stop()
 	serving.Wait()
 	return err
 }
@@ -125,13 +137,13 @@ func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 	}
 	if !addr.IP.IsLoopback() && !allowAny {
 		return nil, fmt.Errorf("refusing to listen on %s: it is not a loopback address, and anyone who can connect "+
-			"could drop tables; listen on 127.0.0.1, or pass --insecure on a network that you trust", listen)
+			"could drop tables; run \"tamp secure\" and pass --secrets, or pass --insecure on a network that you trust", listen)
 	}
 	return addr, nil
 }
 
-func newGRPCServer(n *node.Node, service *api.Service) *grpc.Server {
-	server := grpc.NewServer(append(node.ServerOptions(),
+func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), extra),
 		grpc.MaxConcurrentStreams(maxStreamsPerConn),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetingLimit),
@@ -141,7 +153,6 @@ func newGRPCServer(n *node.Node, service *api.Service) *grpc.Server {
 		grpc.WaitForHandlers(true),
 		api.LimitListings(api.MaxListingAge),
 	)...)
-	n.Register(server)
 	tampv1.RegisterTampServer(server, service)
 	return server
 }

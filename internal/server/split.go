@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// Every HTTP/2 connection without TLS starts with this, and no HTTP/1 method does.
+	// Every HTTP/2 connection starts with this, and no HTTP/1 method does.
 	http2Start = "PRI"
 	// A connection that sends nothing for this long is closed.
 	greetingLimit = 10 * time.Second
 	acceptPause   = 50 * time.Millisecond
 )
 
-// split deals the connections of one listener out to gRPC and to HTTP/1, so that each is served by
-// its own transport. It returns when the listener closes.
-func split(l net.Listener, grpcSide, httpSide *side, log *slog.Logger) {
+// split deals the connections of one listener out to the two gRPC servers and to HTTP/1, so that each is
+// served by its own transport. It returns when the listener closes.
+func split(l net.Listener, sec security, memberSide, clientSide, httpSide *side, log *slog.Logger) {
 	for {
 		conn, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -32,14 +32,20 @@ func split(l net.Listener, grpcSide, httpSide *side, log *slog.Logger) {
 			continue
 		}
 		go func() {
-			start, err := greeting(conn)
+			var start []byte
+			accepted, member, err := sec.accept(conn)
+			if err == nil {
+				start, err = greeting(accepted)
+			}
 			switch {
 			case err != nil:
 				_ = conn.Close()
-			case string(start) == http2Start:
-				grpcSide.offer(&greeted{Conn: conn, unread: start})
+			case string(start) != http2Start:
+				httpSide.offer(&greeted{Conn: accepted, unread: start})
+			case member:
+				memberSide.offer(&greeted{Conn: accepted, unread: start})
 			default:
-				httpSide.offer(&greeted{Conn: conn, unread: start})
+				clientSide.offer(&greeted{Conn: accepted, unread: start})
 			}
 		}()
 	}
@@ -71,7 +77,7 @@ func (c *greeted) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// side is the listener that one of the two servers sees.
+// side is the listener that one of the servers sees.
 type side struct {
 	addr   net.Addr
 	conns  chan net.Conn

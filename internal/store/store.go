@@ -20,6 +20,8 @@ import (
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/embedgw"
 	"github.com/versity/versitygw/s3api"
+
+	"github.com/quarrystone/tamp/internal/secret"
 )
 
 // Region is the region that requests must be signed for.
@@ -44,7 +46,9 @@ type Config struct {
 	AccessKey, SecretKey string
 	// NoSync acknowledges writes before they are on disk. A power cut can then lose committed files.
 	NoSync bool
-	// Insecure allows an address other than loopback. Requests are signed, but not encrypted.
+	// CertFile and KeyFile, if set, turn TLS on.
+	CertFile, KeyFile string
+	// Insecure allows an address other than loopback without TLS. Requests are signed, but not encrypted.
 	Insecure bool
 	// Ready, if set, is called with host:port once the store accepts requests.
 	Ready func(address string)
@@ -56,9 +60,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.AccessKey == "" || cfg.SecretKey == "" {
 		return errors.New("the store has no keys to check requests against: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	address, err := resolve(cfg.Listen, cfg.Insecure)
+	address, err := resolve(cfg.Listen, cfg.Insecure || cfg.CertFile != "")
 	if err != nil {
 		return err
+	}
+	if err := cfg.findKeyPair(); err != nil {
+		return fmt.Errorf("cannot load the store's certificate: %w", err)
 	}
 	if err := os.MkdirAll(cfg.Dir, 0o750); err != nil {
 		return fmt.Errorf("making the store's folder: %w", err)
@@ -98,6 +105,8 @@ func Run(ctx context.Context, cfg Config) error {
 		Region:            Region,
 		IAMService:        auth.NewIAMServiceSingle(auth.Account{Access: cfg.AccessKey, Secret: cfg.SecretKey, Role: auth.RoleAdmin}), // The default prints to stdout.
 		Ports:             []string{address},
+		CertFile:          cfg.CertFile,
+		KeyFile:           cfg.KeyFile,
 		KeepAlive:         true,
 		Quiet:             true,
 		MaxConnections:    maxConnections,
@@ -105,6 +114,20 @@ func Run(ctx context.Context, cfg Config) error {
 		MultipartMaxParts: 10000,
 		S3Options:         []s3api.Option{s3api.WithOnListen(ready)},
 	})
+}
+
+// findKeyPair makes the paths absolute, since versitygw reads them after it has changed the working directory.
+func (cfg *Config) findKeyPair() (err error) {
+	if cfg.CertFile == "" {
+		return nil
+	}
+	if _, err := secret.ReadKeyPair(cfg.CertFile, cfg.KeyFile); err != nil {
+		return err
+	}
+	if cfg.CertFile, err = filepath.Abs(cfg.CertFile); err == nil {
+		cfg.KeyFile, err = filepath.Abs(cfg.KeyFile)
+	}
+	return err
 }
 
 // resolve turns listen into the one IP address and port to bind, so that what is checked is what is bound.
@@ -115,7 +138,7 @@ func resolve(listen string, insecure bool) (string, error) {
 	}
 	if !address.IP.IsLoopback() && !insecure {
 		return "", fmt.Errorf("refusing to listen on %q: other machines could reach it, and the store's traffic is not encrypted; "+
-			"use a loopback address, or pass --insecure", listen)
+			"use a loopback address, give it a certificate with --secrets, or pass --insecure", listen)
 	}
 	if address.Port != 0 {
 		return address.String(), nil

@@ -94,6 +94,8 @@ type Command struct {
 	//	*Command_Narrow
 	//	*Command_Collected
 	//	*Command_Reincarnate
+	//	*Command_CreateCredential
+	//	*Command_RevokeCredential
 	//	*Command_CreateTable
 	//	*Command_AlterTable
 	//	*Command_DropTable
@@ -256,6 +258,24 @@ func (x *Command) GetReincarnate() *Reincarnate {
 	return nil
 }
 
+func (x *Command) GetCreateCredential() *v1.CreateCredentialRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CreateCredential); ok {
+			return x.CreateCredential
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeCredential() *v1.RevokeCredentialRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RevokeCredential); ok {
+			return x.RevokeCredential
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateTable() *v1.CreateTableRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateTable); ok {
@@ -358,8 +378,16 @@ type Command_Reincarnate struct {
 	Reincarnate *Reincarnate `protobuf:"bytes,13,opt,name=reincarnate,proto3,oneof"`
 }
 
-type Command_CreateTable struct {
+type Command_CreateCredential struct {
 	// From operators.
+	CreateCredential *v1.CreateCredentialRequest `protobuf:"bytes,40,opt,name=create_credential,json=createCredential,proto3,oneof"`
+}
+
+type Command_RevokeCredential struct {
+	RevokeCredential *v1.RevokeCredentialRequest `protobuf:"bytes,41,opt,name=revoke_credential,json=revokeCredential,proto3,oneof"`
+}
+
+type Command_CreateTable struct {
 	CreateTable *v1.CreateTableRequest `protobuf:"bytes,16,opt,name=create_table,json=createTable,proto3,oneof"`
 }
 
@@ -402,6 +430,10 @@ func (*Command_Narrow) isCommand_Op() {}
 func (*Command_Collected) isCommand_Op() {}
 
 func (*Command_Reincarnate) isCommand_Op() {}
+
+func (*Command_CreateCredential) isCommand_Op() {}
+
+func (*Command_RevokeCredential) isCommand_Op() {}
 
 func (*Command_CreateTable) isCommand_Op() {}
 
@@ -813,10 +845,10 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xaf\a\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xd1\b\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -831,7 +863,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	" \x01(\v2\x11.tamp.wire.ExpireH\x00R\x06expire\x12+\n" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
-	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12@\n" +
+	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12O\n" +
+	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
+	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12@\n" +
 	"\fcreate_table\x18\x10 \x01(\v2\x1b.tamp.v1.CreateTableRequestH\x00R\vcreateTable\x12=\n" +
 	"\valter_table\x18\x11 \x01(\v2\x1a.tamp.v1.AlterTableRequestH\x00R\n" +
 	"alterTable\x12:\n" +
@@ -885,26 +919,28 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_log_proto_goTypes = []any{
-	(*Entry)(nil),                 // 0: tamp.wire.Entry
-	(*Command)(nil),               // 1: tamp.wire.Command
-	(*Claim)(nil),                 // 2: tamp.wire.Claim
-	(*Grant)(nil),                 // 3: tamp.wire.Grant
-	(*Expire)(nil),                // 4: tamp.wire.Expire
-	(*Narrow)(nil),                // 5: tamp.wire.Narrow
-	(*Collected)(nil),             // 6: tamp.wire.Collected
-	(*Reincarnate)(nil),           // 7: tamp.wire.Reincarnate
-	(*v1.CommitRequest)(nil),      // 8: tamp.v1.CommitRequest
-	(*v1.RenewRequest)(nil),       // 9: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),     // 10: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil), // 11: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),         // 12: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),     // 13: tamp.v1.DeclineRequest
-	(*v1.CreateTableRequest)(nil), // 14: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),  // 15: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),   // 16: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),   // 17: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),   // 18: tamp.v1.ConfigureRequest
-	(*v1.PollRequest)(nil),        // 19: tamp.v1.PollRequest
+	(*Entry)(nil),                      // 0: tamp.wire.Entry
+	(*Command)(nil),                    // 1: tamp.wire.Command
+	(*Claim)(nil),                      // 2: tamp.wire.Claim
+	(*Grant)(nil),                      // 3: tamp.wire.Grant
+	(*Expire)(nil),                     // 4: tamp.wire.Expire
+	(*Narrow)(nil),                     // 5: tamp.wire.Narrow
+	(*Collected)(nil),                  // 6: tamp.wire.Collected
+	(*Reincarnate)(nil),                // 7: tamp.wire.Reincarnate
+	(*v1.CommitRequest)(nil),           // 8: tamp.v1.CommitRequest
+	(*v1.RenewRequest)(nil),            // 9: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 10: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 11: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 12: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 13: tamp.v1.DeclineRequest
+	(*v1.CreateCredentialRequest)(nil), // 14: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 15: tamp.v1.RevokeCredentialRequest
+	(*v1.CreateTableRequest)(nil),      // 16: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 17: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 18: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 19: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 20: tamp.v1.ConfigureRequest
+	(*v1.PollRequest)(nil),             // 21: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -920,17 +956,19 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	5,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	6,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	7,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	14, // 13: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	15, // 14: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	16, // 15: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	17, // 16: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	18, // 17: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	19, // 18: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 13: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	15, // 14: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	16, // 15: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	17, // 16: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	18, // 17: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	19, // 18: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	20, // 19: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	21, // 20: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -951,6 +989,8 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Narrow)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
+		(*Command_CreateCredential)(nil),
+		(*Command_RevokeCredential)(nil),
 		(*Command_CreateTable)(nil),
 		(*Command_AlterTable)(nil),
 		(*Command_DropTable)(nil),

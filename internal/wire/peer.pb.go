@@ -257,13 +257,14 @@ type Outcome struct {
 	// A job's inputs are left out of the lease and given packed, to be expanded off the step loop.
 	Lease *v1.Lease `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// A string only so that it is shared and never copied. The generated code does not check for UTF-8.
-	PackedInputs  string       `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
-	TableId       uint64       `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	Root          string       `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Verdict       *v1.Verdict  `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Refusal       *v1.Refusal  `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Table         *v1.Table    `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
-	Settings      *v1.Settings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	PackedInputs  string         `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
+	TableId       uint64         `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Root          string         `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Verdict       *v1.Verdict    `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Refusal       *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Table         *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
+	Credential    *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
+	Settings      *v1.Settings   `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +355,13 @@ func (x *Outcome) GetTable() *v1.Table {
 	return nil
 }
 
+func (x *Outcome) GetCredential() *v1.Credential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
 func (x *Outcome) GetSettings() *v1.Settings {
 	if x != nil {
 		return x.Settings
@@ -365,7 +373,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x17internal/wire/log.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -382,7 +390,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xc0\x02\n" +
+	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xf5\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -391,7 +399,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12*\n" +
 	"\averdict\x18\x06 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
 	"\arefusal\x18\a \x01(\v2\x10.tamp.v1.RefusalR\arefusal\x12$\n" +
-	"\x05table\x18\b \x01(\v2\x0e.tamp.v1.TableR\x05table\x12-\n" +
+	"\x05table\x18\b \x01(\v2\x0e.tamp.v1.TableR\x05table\x123\n" +
+	"\n" +
+	"credential\x18( \x01(\v2\x13.tamp.v1.CredentialR\n" +
+	"credential\x12-\n" +
 	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettingsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
@@ -408,31 +419,33 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Forward)(nil),     // 0: tamp.wire.Forward
-	(*Report)(nil),      // 1: tamp.wire.Report
-	(*Offer)(nil),       // 2: tamp.wire.Offer
-	(*Outcome)(nil),     // 3: tamp.wire.Outcome
-	(*Command)(nil),     // 4: tamp.wire.Command
-	(*v1.Lease)(nil),    // 5: tamp.v1.Lease
-	(*v1.Verdict)(nil),  // 6: tamp.v1.Verdict
-	(*v1.Refusal)(nil),  // 7: tamp.v1.Refusal
-	(*v1.Table)(nil),    // 8: tamp.v1.Table
-	(*v1.Settings)(nil), // 9: tamp.v1.Settings
+	(*Forward)(nil),       // 0: tamp.wire.Forward
+	(*Report)(nil),        // 1: tamp.wire.Report
+	(*Offer)(nil),         // 2: tamp.wire.Offer
+	(*Outcome)(nil),       // 3: tamp.wire.Outcome
+	(*Command)(nil),       // 4: tamp.wire.Command
+	(*v1.Lease)(nil),      // 5: tamp.v1.Lease
+	(*v1.Verdict)(nil),    // 6: tamp.v1.Verdict
+	(*v1.Refusal)(nil),    // 7: tamp.v1.Refusal
+	(*v1.Table)(nil),      // 8: tamp.v1.Table
+	(*v1.Credential)(nil), // 9: tamp.v1.Credential
+	(*v1.Settings)(nil),   // 10: tamp.v1.Settings
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	4, // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
-	3, // 1: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
-	2, // 2: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
-	5, // 3: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
-	6, // 4: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
-	7, // 5: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
-	8, // 6: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	9, // 7: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
+	3,  // 1: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
+	2,  // 2: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
+	5,  // 3: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
+	6,  // 4: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
+	7,  // 5: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
+	8,  // 6: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
+	9,  // 7: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	10, // 8: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

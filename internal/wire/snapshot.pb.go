@@ -77,6 +77,7 @@ type CatalogHeader struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Incarnations  []uint32               `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	Settings      *v1.Settings           `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Credentials   *v1.CredentialList     `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	LastDueMs     int64                  `protobuf:"varint,5,opt,name=last_due_ms,json=lastDueMs,proto3" json:"last_due_ms,omitempty"`
 	LastJob       uint64                 `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
@@ -137,6 +138,13 @@ func (x *CatalogHeader) GetIncarnations() []uint32 {
 func (x *CatalogHeader) GetSettings() *v1.Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetCredentials() *v1.CredentialList {
+	if x != nil {
+		return x.Credentials
 	}
 	return nil
 }
@@ -981,11 +989,12 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x83\x03\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xbe\x03\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
-	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x17\n" +
+	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x129\n" +
+	"\vcredentials\x18( \x01(\v2\x17.tamp.v1.CredentialListR\vcredentials\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1e\n" +
 	"\vlast_due_ms\x18\x05 \x01(\x03R\tlastDueMs\x12\x19\n" +
 	"\blast_job\x18\x06 \x01(\x04R\alastJob\x12!\n" +
@@ -1087,36 +1096,38 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_snapshot_proto_goTypes = []any{
-	(LeaseKind)(0),        // 0: tamp.wire.LeaseKind
-	(*CatalogHeader)(nil), // 1: tamp.wire.CatalogHeader
-	(*Totals)(nil),        // 2: tamp.wire.Totals
-	(*TableHeader)(nil),   // 3: tamp.wire.TableHeader
-	(*Producer)(nil),      // 4: tamp.wire.Producer
-	(*HeldGarbage)(nil),   // 5: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),      // 6: tamp.wire.SavedJob
-	(*Trouble)(nil),       // 7: tamp.wire.Trouble
-	(*Blame)(nil),         // 8: tamp.wire.Blame
-	(*SavedLease)(nil),    // 9: tamp.wire.SavedLease
-	(*SavedVerdicts)(nil), // 10: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),   // 11: tamp.v1.Settings
-	(*v1.TableSpec)(nil),  // 12: tamp.v1.TableSpec
-	(v1.ReleaseCause)(0),  // 13: tamp.v1.ReleaseCause
+	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
+	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
+	(*Totals)(nil),            // 2: tamp.wire.Totals
+	(*TableHeader)(nil),       // 3: tamp.wire.TableHeader
+	(*Producer)(nil),          // 4: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 5: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 6: tamp.wire.SavedJob
+	(*Trouble)(nil),           // 7: tamp.wire.Trouble
+	(*Blame)(nil),             // 8: tamp.wire.Blame
+	(*SavedLease)(nil),        // 9: tamp.wire.SavedLease
+	(*SavedVerdicts)(nil),     // 10: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 11: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 12: tamp.v1.CredentialList
+	(*v1.TableSpec)(nil),      // 13: tamp.v1.TableSpec
+	(v1.ReleaseCause)(0),      // 14: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	11, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	2,  // 1: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	12, // 2: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	4,  // 3: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	5,  // 4: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	7,  // 5: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	13, // 6: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	8,  // 7: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 8: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
+	13, // 3: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	4,  // 4: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	5,  // 5: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	7,  // 6: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	14, // 7: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	8,  // 8: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 9: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }

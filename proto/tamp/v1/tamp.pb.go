@@ -1394,7 +1394,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"Z\n" +
@@ -1491,7 +1491,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xc7\b\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xaa\n" +
+	"\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -1509,7 +1510,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
 	"\bListJobs\x12\x18.tamp.v1.ListJobsRequest\x1a\x19.tamp.v1.ListJobsResponse\x126\n" +
-	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x121\n" +
+	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x12I\n" +
+	"\x10CreateCredential\x12 .tamp.v1.CreateCredentialRequest\x1a\x13.tamp.v1.Credential\x12I\n" +
+	"\x10RevokeCredential\x12 .tamp.v1.RevokeCredentialRequest\x1a\x13.tamp.v1.Credential\x12K\n" +
+	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x121\n" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x129\n" +
 	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x125\n" +
@@ -1530,46 +1534,51 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
-	(JobState)(0),              // 0: tamp.v1.JobState
-	(*SessionRequest)(nil),     // 1: tamp.v1.SessionRequest
-	(*SessionResponse)(nil),    // 2: tamp.v1.SessionResponse
-	(*Call)(nil),               // 3: tamp.v1.Call
-	(*Answer)(nil),             // 4: tamp.v1.Answer
-	(*ListFilesRequest)(nil),   // 5: tamp.v1.ListFilesRequest
-	(*Listing)(nil),            // 6: tamp.v1.Listing
-	(*GetTableRequest)(nil),    // 7: tamp.v1.GetTableRequest
-	(*GetTableResponse)(nil),   // 8: tamp.v1.GetTableResponse
-	(*CreateTableRequest)(nil), // 9: tamp.v1.CreateTableRequest
-	(*AlterTableRequest)(nil),  // 10: tamp.v1.AlterTableRequest
-	(*DropTableRequest)(nil),   // 11: tamp.v1.DropTableRequest
-	(*ListTablesRequest)(nil),  // 12: tamp.v1.ListTablesRequest
-	(*ListTablesResponse)(nil), // 13: tamp.v1.ListTablesResponse
-	(*ListJobsRequest)(nil),    // 14: tamp.v1.ListJobsRequest
-	(*JobStatus)(nil),          // 15: tamp.v1.JobStatus
-	(*ListJobsResponse)(nil),   // 16: tamp.v1.ListJobsResponse
-	(*CancelJobRequest)(nil),   // 17: tamp.v1.CancelJobRequest
-	(*InitRequest)(nil),        // 18: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),   // 19: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),    // 20: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),      // 21: tamp.v1.StatusRequest
-	(*BeginIngestRequest)(nil), // 22: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),         // 23: tamp.v1.PinRequest
-	(*PollRequest)(nil),        // 24: tamp.v1.PollRequest
-	(*RenewRequest)(nil),       // 25: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),      // 26: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),     // 27: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),     // 28: tamp.v1.DeclineRequest
-	(*Lease)(nil),              // 29: tamp.v1.Lease
-	(*Verdict)(nil),            // 30: tamp.v1.Verdict
-	(*Refusal)(nil),            // 31: tamp.v1.Refusal
-	(*Table)(nil),              // 32: tamp.v1.Table
-	(*Run)(nil),                // 33: tamp.v1.Run
-	(*TableSpec)(nil),          // 34: tamp.v1.TableSpec
-	(*Policy)(nil),             // 35: tamp.v1.Policy
-	(*Job)(nil),                // 36: tamp.v1.Job
-	(*Genesis)(nil),            // 37: tamp.v1.Genesis
-	(*Settings)(nil),           // 38: tamp.v1.Settings
-	(*NodeStatus)(nil),         // 39: tamp.v1.NodeStatus
+	(JobState)(0),                   // 0: tamp.v1.JobState
+	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
+	(*SessionResponse)(nil),         // 2: tamp.v1.SessionResponse
+	(*Call)(nil),                    // 3: tamp.v1.Call
+	(*Answer)(nil),                  // 4: tamp.v1.Answer
+	(*ListFilesRequest)(nil),        // 5: tamp.v1.ListFilesRequest
+	(*Listing)(nil),                 // 6: tamp.v1.Listing
+	(*GetTableRequest)(nil),         // 7: tamp.v1.GetTableRequest
+	(*GetTableResponse)(nil),        // 8: tamp.v1.GetTableResponse
+	(*CreateTableRequest)(nil),      // 9: tamp.v1.CreateTableRequest
+	(*AlterTableRequest)(nil),       // 10: tamp.v1.AlterTableRequest
+	(*DropTableRequest)(nil),        // 11: tamp.v1.DropTableRequest
+	(*ListTablesRequest)(nil),       // 12: tamp.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),      // 13: tamp.v1.ListTablesResponse
+	(*ListJobsRequest)(nil),         // 14: tamp.v1.ListJobsRequest
+	(*JobStatus)(nil),               // 15: tamp.v1.JobStatus
+	(*ListJobsResponse)(nil),        // 16: tamp.v1.ListJobsResponse
+	(*CancelJobRequest)(nil),        // 17: tamp.v1.CancelJobRequest
+	(*InitRequest)(nil),             // 18: tamp.v1.InitRequest
+	(*ConfigureRequest)(nil),        // 19: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 20: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 21: tamp.v1.StatusRequest
+	(*BeginIngestRequest)(nil),      // 22: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 23: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 24: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 25: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 26: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 27: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 28: tamp.v1.DeclineRequest
+	(*Lease)(nil),                   // 29: tamp.v1.Lease
+	(*Verdict)(nil),                 // 30: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 31: tamp.v1.Refusal
+	(*Table)(nil),                   // 32: tamp.v1.Table
+	(*Run)(nil),                     // 33: tamp.v1.Run
+	(*TableSpec)(nil),               // 34: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 35: tamp.v1.Policy
+	(*Job)(nil),                     // 36: tamp.v1.Job
+	(*Genesis)(nil),                 // 37: tamp.v1.Genesis
+	(*Settings)(nil),                // 38: tamp.v1.Settings
+	(*CreateCredentialRequest)(nil), // 39: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 40: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 41: tamp.v1.ListCredentialsRequest
+	(*Credential)(nil),              // 42: tamp.v1.Credential
+	(*CredentialList)(nil),          // 43: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 44: tamp.v1.NodeStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -1610,31 +1619,37 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	12, // 35: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	14, // 36: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	17, // 37: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	18, // 38: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	19, // 39: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	20, // 40: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	21, // 41: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	2,  // 42: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	29, // 43: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	29, // 44: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	29, // 45: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	30, // 46: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	30, // 47: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	30, // 48: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 49: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	8,  // 50: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	32, // 51: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	32, // 52: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	32, // 53: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	13, // 54: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	16, // 55: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	32, // 56: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	39, // 57: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	38, // 58: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	39, // 59: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	39, // 60: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
+	39, // 38: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	40, // 39: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	41, // 40: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	18, // 41: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	19, // 42: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	20, // 43: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	21, // 44: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	2,  // 45: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	29, // 46: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	29, // 47: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	29, // 48: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	30, // 49: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	30, // 50: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	30, // 51: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 52: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	8,  // 53: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	32, // 54: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	32, // 55: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	32, // 56: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	13, // 57: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	16, // 58: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	32, // 59: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	42, // 60: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	42, // 61: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	43, // 62: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	44, // 63: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	38, // 64: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	44, // 65: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	44, // 66: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	45, // [45:67] is the sub-list for method output_type
+	23, // [23:45] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -1645,6 +1660,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	if File_proto_tamp_v1_tamp_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_table_proto_init()

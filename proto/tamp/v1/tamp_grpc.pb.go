@@ -19,25 +19,28 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tamp_Session_FullMethodName     = "/tamp.v1.Tamp/Session"
-	Tamp_BeginIngest_FullMethodName = "/tamp.v1.Tamp/BeginIngest"
-	Tamp_Pin_FullMethodName         = "/tamp.v1.Tamp/Pin"
-	Tamp_Poll_FullMethodName        = "/tamp.v1.Tamp/Poll"
-	Tamp_Renew_FullMethodName       = "/tamp.v1.Tamp/Renew"
-	Tamp_Commit_FullMethodName      = "/tamp.v1.Tamp/Commit"
-	Tamp_Release_FullMethodName     = "/tamp.v1.Tamp/Release"
-	Tamp_ListFiles_FullMethodName   = "/tamp.v1.Tamp/ListFiles"
-	Tamp_GetTable_FullMethodName    = "/tamp.v1.Tamp/GetTable"
-	Tamp_CreateTable_FullMethodName = "/tamp.v1.Tamp/CreateTable"
-	Tamp_AlterTable_FullMethodName  = "/tamp.v1.Tamp/AlterTable"
-	Tamp_DropTable_FullMethodName   = "/tamp.v1.Tamp/DropTable"
-	Tamp_ListTables_FullMethodName  = "/tamp.v1.Tamp/ListTables"
-	Tamp_ListJobs_FullMethodName    = "/tamp.v1.Tamp/ListJobs"
-	Tamp_CancelJob_FullMethodName   = "/tamp.v1.Tamp/CancelJob"
-	Tamp_Init_FullMethodName        = "/tamp.v1.Tamp/Init"
-	Tamp_Configure_FullMethodName   = "/tamp.v1.Tamp/Configure"
-	Tamp_Override_FullMethodName    = "/tamp.v1.Tamp/Override"
-	Tamp_Status_FullMethodName      = "/tamp.v1.Tamp/Status"
+	Tamp_Session_FullMethodName          = "/tamp.v1.Tamp/Session"
+	Tamp_BeginIngest_FullMethodName      = "/tamp.v1.Tamp/BeginIngest"
+	Tamp_Pin_FullMethodName              = "/tamp.v1.Tamp/Pin"
+	Tamp_Poll_FullMethodName             = "/tamp.v1.Tamp/Poll"
+	Tamp_Renew_FullMethodName            = "/tamp.v1.Tamp/Renew"
+	Tamp_Commit_FullMethodName           = "/tamp.v1.Tamp/Commit"
+	Tamp_Release_FullMethodName          = "/tamp.v1.Tamp/Release"
+	Tamp_ListFiles_FullMethodName        = "/tamp.v1.Tamp/ListFiles"
+	Tamp_GetTable_FullMethodName         = "/tamp.v1.Tamp/GetTable"
+	Tamp_CreateTable_FullMethodName      = "/tamp.v1.Tamp/CreateTable"
+	Tamp_AlterTable_FullMethodName       = "/tamp.v1.Tamp/AlterTable"
+	Tamp_DropTable_FullMethodName        = "/tamp.v1.Tamp/DropTable"
+	Tamp_ListTables_FullMethodName       = "/tamp.v1.Tamp/ListTables"
+	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
+	Tamp_CancelJob_FullMethodName        = "/tamp.v1.Tamp/CancelJob"
+	Tamp_CreateCredential_FullMethodName = "/tamp.v1.Tamp/CreateCredential"
+	Tamp_RevokeCredential_FullMethodName = "/tamp.v1.Tamp/RevokeCredential"
+	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
+	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
+	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
+	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
+	Tamp_Status_FullMethodName           = "/tamp.v1.Tamp/Status"
 )
 
 // TampClient is the client API for Tamp service.
@@ -68,6 +71,10 @@ type TampClient interface {
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Table, error)
+	// Succeeds if this very credential exists, so a retry is safe.
+	CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
+	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
+	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
@@ -255,6 +262,36 @@ func (c *tampClient) CancelJob(ctx context.Context, in *CancelJobRequest, opts .
 	return out, nil
 }
 
+func (c *tampClient) CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Credential)
+	err := c.cc.Invoke(ctx, Tamp_CreateCredential_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Credential)
+	err := c.cc.Invoke(ctx, Tamp_RevokeCredential_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CredentialList)
+	err := c.cc.Invoke(ctx, Tamp_ListCredentials_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -323,6 +360,10 @@ type TampServer interface {
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(context.Context, *CancelJobRequest) (*Table, error)
+	// Succeeds if this very credential exists, so a retry is safe.
+	CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error)
+	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
+	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
@@ -383,6 +424,15 @@ func (UnimplementedTampServer) ListJobs(context.Context, *ListJobsRequest) (*Lis
 }
 func (UnimplementedTampServer) CancelJob(context.Context, *CancelJobRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelJob not implemented")
+}
+func (UnimplementedTampServer) CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCredential not implemented")
+}
+func (UnimplementedTampServer) RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCredential not implemented")
+}
+func (UnimplementedTampServer) ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCredentials not implemented")
 }
 func (UnimplementedTampServer) Init(context.Context, *InitRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
@@ -662,6 +712,60 @@ func _Tamp_CancelJob_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_CreateCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateCredentialRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CreateCredential(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CreateCredential_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CreateCredential(ctx, req.(*CreateCredentialRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_RevokeCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCredentialRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).RevokeCredential(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_RevokeCredential_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).RevokeCredential(ctx, req.(*RevokeCredentialRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_ListCredentials_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCredentialsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ListCredentials(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ListCredentials_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ListCredentials(ctx, req.(*ListCredentialsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Init_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InitRequest)
 	if err := dec(in); err != nil {
@@ -788,6 +892,18 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelJob",
 			Handler:    _Tamp_CancelJob_Handler,
+		},
+		{
+			MethodName: "CreateCredential",
+			Handler:    _Tamp_CreateCredential_Handler,
+		},
+		{
+			MethodName: "RevokeCredential",
+			Handler:    _Tamp_RevokeCredential_Handler,
+		},
+		{
+			MethodName: "ListCredentials",
+			Handler:    _Tamp_ListCredentials_Handler,
 		},
 		{
 			MethodName: "Init",

@@ -1,0 +1,226 @@
+package access
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A revocation reaches a healthy node within this, and one read.
+	refreshEvery = 250 * time.Millisecond
+	// A secret that is not in the list may be new, so it brings the next read forward. Strangers can so
+	// cause one read in this time, however many they are.
+	minRefreshGap = 20 * time.Millisecond
+	// refreshLimit bounds one read, and a caller's wait for one.
+	refreshLimit = 2 * time.Second
+	// maxListAge is the longest that a node which is cut off can miss a revocation. It outlasts any ordinary election.
+	maxListAge = 10 * time.Second
+)
+
+var (
+	errNoSecret = status.Error(codes.Unauthenticated,
+		"this cluster needs a credential: name its file with --credential or TAMP_CREDENTIAL, or send it as a bearer token")
+	errUnknownSecret = status.Error(codes.Unauthenticated, "this cluster does not know that credential; ask an admin for one")
+	errRevoked       = status.Error(codes.Unauthenticated, "that credential has been revoked; ask an admin for a new one")
+	// Unavailable sends a client to another node. It has not been refused.
+	errUnconfirmed = status.Error(codes.Unavailable,
+		"this node cannot check the credential, because it reaches no leader of shard 0; try another node, or use the root credential")
+)
+
+// Source is where a keyring learns the cluster's credentials.
+type Source interface {
+	// ListCredentials includes every change acknowledged before the call.
+	ListCredentials(context.Context, *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error)
+	// LocalCredentials needs no quorum. It may be behind, or nil.
+	LocalCredentials(context.Context) *tampv1.CredentialList
+}
+
+// Keyring is a node's copy of the credentials, so that a check costs a hash and no round trip.
+type Keyring struct {
+	root   digest
+	source Source
+	log    *slog.Logger
+	hurry  chan struct{}
+
+	mu      sync.Mutex
+	stamp   uint64
+	holders map[digest]*holder
+	// confirmedAt is when the last read that succeeded began.
+	confirmedAt time.Time
+	// confirmed ends when the list gets too old, and with it every request that relied on the list.
+	confirmed *lifetime
+	// nextRead is closed when a read that has not yet begun is over.
+	nextRead chan struct{}
+}
+
+type digest = [sha256.Size]byte
+
+type holder struct {
+	Caller
+	// It ends at revocation.
+	*lifetime
+}
+
+type lifetime struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func newLifetime() *lifetime {
+	ctx, end := context.WithCancel(context.Background())
+	return &lifetime{ctx, end}
+}
+
+func (l *lifetime) over() bool { return l.ctx.Err() != nil }
+
+// NewKeyring returns a keyring that knows only the root credential until it is Run.
+func NewKeyring(secrets *Secrets, source Source, log *slog.Logger) *Keyring {
+	k := &Keyring{
+		root: secrets.root, source: source, log: log,
+		hurry: make(chan struct{}, 1), confirmed: newLifetime(), nextRead: make(chan struct{}),
+	}
+	k.confirmed.end()
+	return k
+}
+
+// Run keeps the copy up to date until ctx ends.
+func (k *Keyring) Run(ctx context.Context) {
+	expiry := time.AfterFunc(maxListAge, k.expire)
+	defer expiry.Stop()
+	for ctx.Err() == nil {
+		if began, confirmed := k.refresh(ctx); confirmed {
+			expiry.Reset(maxListAge - time.Since(began))
+		}
+		time.Sleep(minRefreshGap)
+		select {
+		case <-ctx.Done():
+		case <-k.hurry:
+		case <-time.After(refreshEvery - minRefreshGap):
+		}
+	}
+}
+
+func (k *Keyring) refresh(ctx context.Context) (began time.Time, confirmed bool) {
+	ctx, cancel := context.WithTimeout(ctx, refreshLimit)
+	defer cancel()
+	k.mu.Lock()
+	done, known, never := k.nextRead, k.stamp, k.confirmedAt.IsZero()
+	began, k.nextRead = time.Now(), make(chan struct{})
+	k.mu.Unlock()
+	defer close(done)
+
+	// A node that starts without a quorum still knows who may see its status. Later, its replica could be
+	// behind what was confirmed through another.
+	if never {
+		if local := k.source.LocalCredentials(ctx); local != nil {
+			k.adopt(local)
+			known = local.Stamp
+		}
+	}
+	list, err := k.source.ListCredentials(ctx, &tampv1.ListCredentialsRequest{KnownStamp: known})
+	if err != nil {
+		return began, false
+	}
+	k.adopt(list)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.confirmedAt = began; k.confirmed.over() {
+		k.confirmed = newLifetime()
+	}
+	return began, true
+}
+
+func (k *Keyring) adopt(list *tampv1.CredentialList) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if list.Stamp == k.stamp {
+		return
+	}
+	holders := make(map[digest]*holder, len(list.Credentials))
+	for _, c := range list.Credentials {
+		var sum digest
+		copy(sum[:], c.Digest)
+		caller := callerWith(sum, c.Name, c.Role)
+		h := k.holders[sum]
+		if h != nil && h.Caller == caller && h.over() == c.Revoked {
+			delete(k.holders, sum)
+		} else if h = (&holder{caller, newLifetime()}); c.Revoked {
+			h.end()
+		}
+		holders[sum] = h
+	}
+	for _, gone := range k.holders {
+		if !gone.over() {
+			gone.end()
+			k.log.Info("a credential is revoked; ending its calls", "name", gone.Name)
+		}
+	}
+	k.stamp, k.holders = list.Stamp, holders
+}
+
+func callerWith(sum digest, name string, role tampv1.Role) Caller {
+	// 0 is the owner of leases that were taken without a credential.
+	return Caller{Name: name, Role: role, Owner: binary.BigEndian.Uint64(sum[:]) | 1}
+}
+
+func (k *Keyring) expire() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.confirmed.over() && time.Since(k.confirmedAt) >= maxListAge {
+		k.confirmed.end()
+		k.log.Warn("cannot confirm the credentials with shard 0; until then, only the root credential can do more than see status")
+	}
+}
+
+// view is what the keyring knows of one secret.
+type view struct {
+	holder      *holder // Nil if it is not in the list.
+	confirmed   *lifetime
+	confirmedAt time.Time
+	nextRead    <-chan struct{}
+}
+
+func (k *Keyring) view(sum digest) view {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.nextRead}
+}
+
+// fresh also reads the clock, because a process that was paused may get here before its timer fires.
+func (v view) fresh() bool { return !v.confirmed.over() && time.Since(v.confirmedAt) < maxListAge }
+
+// find returns a view in which the secret's holder is set.
+func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, error) {
+	asked := time.Now()
+	v := k.view(sum)
+	if v.holder == nil || needsFresh && !v.fresh() && !v.holder.over() {
+		select {
+		case k.hurry <- struct{}{}:
+		default:
+		}
+		select {
+		case <-v.nextRead:
+		case <-ctx.Done():
+		case <-time.After(refreshLimit):
+		}
+		v = k.view(sum)
+	}
+	switch {
+	case v.holder == nil && !v.confirmedAt.Before(asked):
+		return v, errUnknownSecret
+	case v.holder != nil && v.holder.over():
+		return v, errRevoked
+	case v.holder == nil || needsFresh && !v.fresh():
+		return v, errUnconfirmed
+	}
+	return v, nil
+}

@@ -1,0 +1,136 @@
+// Package access decides who may do what: it holds a node's keys, its copy of the cluster's
+// credentials, and the one check that every call and page goes through.
+package access
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A rule is the set of roles that may do something, with its exceptions. Admins may do everything,
+// so the zero rule, which is that of whatever is not listed, admits only them.
+type rule uint8
+
+const (
+	admins   rule = 0
+	writers  rule = 1 << tampv1.Role_ROLE_WRITER
+	readers       = 1<<tampv1.Role_ROLE_READER | writers
+	workers  rule = 1 << tampv1.Role_ROLE_WORKER
+	everyone      = readers | workers
+
+	// inOutage also admits by a list that cannot be confirmed. It is for what only shows the cluster's health.
+	inOutage rule = 1 << 6
+	// public needs no credential.
+	public rule = 1 << 7
+)
+
+// Renew, commit and release need not say which kind of lease: each works only for the credential that
+// took the lease, whose role never changes.
+const (
+	mayIngest = writers
+	mayPin    = readers
+	mayPoll   = workers
+	mayHold   = everyone
+	mayCommit = writers | workers
+)
+
+var methodRules = map[string]rule{
+	tampv1.Tamp_Session_FullMethodName:          everyone,
+	tampv1.Tamp_BeginIngest_FullMethodName:      mayIngest,
+	tampv1.Tamp_Pin_FullMethodName:              mayPin,
+	tampv1.Tamp_Poll_FullMethodName:             mayPoll,
+	tampv1.Tamp_Renew_FullMethodName:            mayHold,
+	tampv1.Tamp_Commit_FullMethodName:           mayCommit,
+	tampv1.Tamp_Release_FullMethodName:          mayHold,
+	tampv1.Tamp_ListFiles_FullMethodName:        readers,
+	tampv1.Tamp_GetTable_FullMethodName:         readers,
+	tampv1.Tamp_ListTables_FullMethodName:       readers,
+	tampv1.Tamp_ListJobs_FullMethodName:         readers,
+	tampv1.Tamp_Status_FullMethodName:           everyone | inOutage,
+	tampv1.Tamp_CreateTable_FullMethodName:      admins,
+	tampv1.Tamp_AlterTable_FullMethodName:       admins,
+	tampv1.Tamp_DropTable_FullMethodName:        admins,
+	tampv1.Tamp_CancelJob_FullMethodName:        admins,
+	tampv1.Tamp_Init_FullMethodName:             admins,
+	tampv1.Tamp_Configure_FullMethodName:        admins,
+	tampv1.Tamp_Override_FullMethodName:         admins,
+	tampv1.Tamp_CreateCredential_FullMethodName: admins,
+	tampv1.Tamp_RevokeCredential_FullMethodName: admins,
+	tampv1.Tamp_ListCredentials_FullMethodName:  admins,
+}
+
+// pageRules go by the pattern that the node's own mux matches, so the two cannot read a path differently.
+var pageRules = map[string]rule{
+	"GET /healthz": public,
+	readyPattern:   public,
+	// The gateway turns these into gRPC calls, which are checked as such.
+	"/v1/":         everyone | inOutage,
+	"GET /metrics": readers | inOutage,
+}
+
+func ruleOfCall(call *tampv1.Call) rule {
+	switch call.GetRequest().(type) {
+	case *tampv1.Call_Commit:
+		return mayCommit
+	case *tampv1.Call_Poll, *tampv1.Call_Decline:
+		return mayPoll
+	case *tampv1.Call_Renew, *tampv1.Call_Release:
+		return mayHold
+	case *tampv1.Call_BeginIngest:
+		return mayIngest
+	case *tampv1.Call_Pin:
+		return mayPin
+	}
+	return admins
+}
+
+// Caller is the holder of a credential.
+type Caller struct {
+	Name string
+	Role tampv1.Role
+	// Owner marks the leases that it takes.
+	Owner uint64
+}
+
+type callerKey struct{}
+
+// CallerOf returns who made a request. Where nothing is checked, which is on a node without
+// secrets and between members, it is an admin.
+func CallerOf(ctx context.Context) Caller {
+	if caller, ok := ctx.Value(callerKey{}).(Caller); ok {
+		return caller
+	}
+	return Caller{Role: tampv1.Role_ROLE_ADMIN}
+}
+
+// Refusal returns nil if the caller may make this call of a session.
+func (c *Caller) Refusal(call *tampv1.Call) *tampv1.Refusal {
+	if c.Role == tampv1.Role_ROLE_ADMIN {
+		return nil
+	}
+	return c.refusal(ruleOfCall(call))
+}
+
+func (c *Caller) refusal(r rule) *tampv1.Refusal {
+	if c.Role == tampv1.Role_ROLE_ADMIN || r&(1<<c.Role) != 0 {
+		return nil
+	}
+	var needed string
+	for role := tampv1.Role_ROLE_READER; role < tampv1.Role_ROLE_ADMIN; role++ {
+		if r&(1<<role) != 0 {
+			needed += RoleName(role) + " or "
+		}
+	}
+	return &tampv1.Refusal{
+		Code:   tampv1.RefusalCode_REFUSAL_CODE_DENIED,
+		Reason: fmt.Sprintf("the credential %q has the role %s, and this needs %sadmin", c.Name, RoleName(c.Role), needed),
+	}
+}
+
+// RoleName returns the word for a role, such as "reader".
+func RoleName(role tampv1.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}

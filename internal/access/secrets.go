@@ -1,0 +1,116 @@
+package access
+
+import (
+	"crypto/tls"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/quarrystone/tamp/internal/secret"
+)
+
+// memberName is in every member's certificate, and is the server name that a member asks for. So
+// membership depends on no address, and on no authority that also signs for others.
+const memberName = "member.tamp.invalid"
+
+// The files of a node's folder. A store's has the first two.
+const (
+	CertFile       = "tls.crt"
+	KeyFile        = "tls.key"
+	memberCertFile = "member.crt"
+	memberKeyFile  = "member.key"
+	rootDigestFile = "root.sha256"
+)
+
+// Secrets are a node's keys.
+type Secrets struct {
+	clients, members *tls.Config
+	root             digest
+}
+
+// LoadSecrets reads a node's folder.
+func LoadSecrets(dir string) (*Secrets, error) {
+	s, err := loadSecrets(func(name string) string { return filepath.Join(dir, name) })
+	if err != nil {
+		return nil, fmt.Errorf("cannot load the node's secrets: %w; --secrets takes the folder \"node\" that \"tamp secure\" made", err)
+	}
+	return s, nil
+}
+
+func loadSecrets(path func(string) string) (*Secrets, error) {
+	public, err := readCurrentPair(path(CertFile), path(KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	member, err := readCurrentPair(path(memberCertFile), path(memberKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := member.Leaf.VerifyHostname(memberName); err != nil {
+		return nil, fmt.Errorf("%s: %w", path(memberCertFile), err)
+	}
+	// The first certificate of the file is this node's. All are trusted, which lets a key be replaced node by node.
+	trusted, err := secret.ReadPool(path(memberCertFile))
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path(rootDigestFile))
+	if err != nil {
+		return nil, err
+	}
+	root, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(root) != len(digest{}) {
+		return nil, fmt.Errorf("%s must hold 64 hex digits", path(rootDigestFile))
+	}
+	return &Secrets{
+		root: digest(root),
+		clients: &tls.Config{
+			MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{public},
+			// A browser offers both and gets the first. A gRPC client offers only the second.
+			NextProtos: []string{"http/1.1", "h2"},
+		},
+		members: &tls.Config{
+			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{member}, NextProtos: []string{"h2"},
+			ServerName: memberName, RootCAs: trusted,
+			ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: trusted,
+			VerifyConnection: func(state tls.ConnectionState) error { return state.PeerCertificates[0].VerifyHostname(memberName) },
+			// A member proves its key on every connection.
+			SessionTicketsDisabled: true,
+		},
+	}, nil
+}
+
+func readCurrentPair(certFile, keyFile string) (tls.Certificate, error) {
+	pair, err := secret.ReadKeyPair(certFile, keyFile)
+	if err == nil && time.Now().After(pair.Leaf.NotAfter) {
+		err = fmt.Errorf("%s expired on %s", certFile, pair.Leaf.NotAfter.Format(time.DateOnly))
+	}
+	return pair, err
+}
+
+// ServerTLS serves both clients and members. IsMember tells their connections apart.
+func (s *Secrets) ServerTLS() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == memberName {
+			return s.members, nil
+		}
+		return s.clients, nil
+	}}
+}
+
+// IsMember reports whether the far end of a connection accepted with ServerTLS has proved membership.
+// Nobody else is asked for a certificate.
+func IsMember(state tls.ConnectionState) bool {
+	return state.ServerName == memberName && len(state.VerifiedChains) > 0
+}
+
+// DialMembers makes both ends of a connection prove membership.
+func (s *Secrets) DialMembers() grpc.DialOption {
+	return grpc.WithTransportCredentials(credentials.NewTLS(s.members))
+}

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// CredentialShard holds the cluster's credentials. It is where a command that names no table goes.
+	CredentialShard = 0
+	// RootName is that of the credential which each node knows from its own files.
+	RootName = "root"
+
+	// At this many, the oldest revoked one is forgotten to make room.
+	maxCredentials = 10_000
+	digestBytes    = 32
+)
+
+// Credentials returns the list, which may be nil. It never changes: each command makes a new one.
+func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials }
+
+func checkCredential(req *tampv1.CreateCredentialRequest) error {
+	switch _, known := tampv1.Role_name[int32(req.GetRole())]; {
+	case !known || req.GetRole() == tampv1.Role_ROLE_UNSPECIFIED:
+		return errors.New("a credential needs a role: reader, writer, worker or admin")
+	case len(req.GetDigest()) != digestBytes:
+		return fmt.Errorf("the digest must be the %d bytes of the secret's SHA-256", digestBytes)
+	}
+	return checkCredentialName(req.GetName())
+}
+
+func checkCredentialName(name string) error {
+	switch {
+	case name == RootName:
+		return errors.New("the root credential is set by each node's root.sha256; to replace it, see docs/security.md")
+	case !validName(name):
+		return fmt.Errorf("a credential's name must be 1 to %d letters, digits, '.', '_' or '-'", maxFileNameBytes)
+	}
+	return nil
+}
+
+func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
+	list := slices.Clone(c.credentials.GetCredentials())
+	for _, old := range list {
+		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
+		switch {
+		case sameName && sameSecret && old.Role == req.GetRole() && !old.Revoked:
+			return &wire.Outcome{Credential: old}
+		case sameName:
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS, "the name %q is taken, and stays so after a revocation; choose another", old.Name)
+		case sameSecret:
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS, "that secret belongs to %q; make a new one", old.Name)
+		}
+	}
+	if len(list) >= maxCredentials {
+		oldest := slices.IndexFunc(list, (*tampv1.Credential).GetRevoked)
+		if oldest < 0 {
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d credentials, which is the limit; revoke one", maxCredentials)
+		}
+		list = slices.Delete(list, oldest, oldest+1)
+	}
+	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()}
+	return c.changeCredentials(append(list, made), made)
+}
+
+func (c *Catalog) revokeCredential(name string) *wire.Outcome {
+	list := slices.Clone(c.credentials.GetCredentials())
+	i := slices.IndexFunc(list, func(old *tampv1.Credential) bool { return old.Name == name })
+	if i < 0 {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no credential %q", name)
+	}
+	list[i] = overlay(list[i], &tampv1.Credential{Revoked: true})
+	return c.changeCredentials(list, list[i])
+}
+
+// The stamp hashes every change so far. A counter would repeat its values after a loss of history.
+func (c *Catalog) changeCredentials(list []*tampv1.Credential, changed *tampv1.Credential) *wire.Outcome {
+	stamp := xxhash.Sum64(fmt.Appendf(nil, "%x %s %d %x %t", c.credentials.GetStamp(), changed.Name, int32(changed.Role), changed.Digest, changed.Revoked))
+	c.credentials = &tampv1.CredentialList{Credentials: list, Stamp: stamp | 1}
+	return &wire.Outcome{Credential: changed}
+}

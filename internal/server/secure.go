@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/access"
+)
+
+// security is what a node with secrets adds to its servers. The zero value adds nothing.
+type security struct {
+	tls     *tls.Config
+	keyring *access.Keyring
+}
+
+func newSecurity(secrets *access.Secrets, source access.Source, log *slog.Logger) security {
+	if secrets == nil {
+		return security{}
+	}
+	return security{tls: secrets.ServerTLS(), keyring: access.NewKeyring(secrets, source, log)}
+}
+
+func (s security) run(ctx context.Context) {
+	if s.keyring != nil {
+		s.keyring.Run(ctx)
+	}
+}
+
+func (s security) serverOptions() []grpc.ServerOption {
+	if s.keyring == nil {
+		return nil
+	}
+	return s.keyring.ServerOptions()
+}
+
+func (s security) pages(mux *http.ServeMux) http.Handler {
+	if s.keyring == nil {
+		return mux
+	}
+	return s.keyring.Pages(mux)
+}
+
+// accept does the handshake, and reports whether the far end gets the members' server. Without TLS, all do.
+func (s security) accept(conn net.Conn) (_ net.Conn, member bool, err error) {
+	if s.tls == nil {
+		return conn, true, nil
+	}
+	if err := conn.SetDeadline(time.Now().Add(greetingLimit)); err != nil {
+		return nil, false, err
+	}
+	secured := tls.Server(conn, s.tls)
+	if err := secured.Handshake(); err != nil {
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			_, _ = io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis node is secured. Use https, with a credential.\n")
+		}
+		return nil, false, err
+	}
+	return secured, access.IsMember(secured.ConnectionState()), conn.SetDeadline(time.Time{})
+}
