@@ -20,6 +20,7 @@ type report struct {
 	Nodes           int     `json:"nodes"`
 	Shards          uint32  `json:"shards"`
 	Replicas        uint32  `json:"replicas"`
+	TLS             bool    `json:"tls,omitempty"`
 	SyncDelayMs     float64 `json:"sync_delay_ms,omitempty"`
 	DeleteDelayMs   uint64  `json:"delete_delay_ms"`
 	Tables          int     `json:"tables"`
@@ -80,6 +81,7 @@ func (b *bench) fillReport(timed timed) {
 	}
 	genesis := b.cluster.genesis
 	r.Nodes, r.Shards, r.Replicas = len(genesis.GetMembers()), genesis.GetShards(), genesis.GetReplicas()
+	r.TLS = b.cluster.login.Credential != ""
 	r.SyncDelayMs, r.DeleteDelayMs = millis(b.syncDelay), b.cluster.settings.GetDeleteDelayMs()
 	r.Tables, r.Zipf, r.Cells, r.Rate = len(b.tables), b.zipf, b.cells, round(b.rate)
 	r.Slots, r.Workers, r.WorkerProcesses = b.slots, b.workers(), b.workerProcesses
