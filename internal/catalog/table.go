@@ -68,6 +68,10 @@ func (t *tableState) Merging() bool { return !t.mergingPaused && !t.dropped }
 // Backlog returns the number of runs that merging can still remove.
 func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
 
+// HasPairs reports whether any two mergeable runs are adjacent. Backlog can be 0 although some are,
+// since it takes every quarantined run to have two neighbours.
+func (t *tableState) HasPairs() bool { return t.pairs > 0 }
+
 // A quarantined run cannot join either neighbour.
 func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
 

@@ -62,7 +62,7 @@ func New(c *catalog.Catalog) *Dispatcher {
 		retries: newRetries(),
 	}
 	for t := range c.TablesAfter(0) {
-		if t.Backlog() > 0 {
+		if t.HasPairs() {
 			d.TableChanged(t)
 		}
 	}
