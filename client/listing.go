@@ -50,6 +50,7 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 				whole = part
 			} else {
 				whole.Runs = append(whole.Runs, part.GetRuns()...)
+				whole.Replaced = append(whole.Replaced, part.GetReplaced()...)
 			}
 			return nil
 		})

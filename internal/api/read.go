@@ -40,52 +40,6 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 	return resp, err
 }
 
-// ListFiles implements tampv1.TampServer.
-func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
-	ctx := stream.Context()
-	return read[tampv1.Listing]{
-		method: tampv1.Tamp_ListFiles_FullMethodName, request: req, send: stream.Send,
-		local: func(shard uint32) error {
-			var image *catalog.Image
-			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
-			if err != nil {
-				return err
-			}
-			return s.sendListing(image, req, stream.Send)
-		},
-	}.ofTable(ctx, s, req.Table)
-}
-
-func (s *Service) sendListing(image *catalog.Image, filter *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (err error) {
-	part, size, long := &tampv1.Listing{Table: image.Info()}, 0, false
-	image.List(filter, func(run *tampv1.Run) bool {
-		runSize := run.SizeVT()
-		if size+runSize > partBytes && len(part.Runs) > 0 {
-			if !long {
-				if long = s.longListings.TryAcquire(1); !long {
-					err = statusOfRefusal(&tampv1.Refusal{
-						Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
-						Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
-					})
-					return false
-				}
-			}
-			err = send(part)
-			part, size = &tampv1.Listing{Runs: make([]*tampv1.Run, 0, len(part.Runs))}, 0
-		}
-		part.Runs = append(part.Runs, run)
-		size += runSize
-		return err == nil
-	})
-	if long {
-		defer s.longListings.Release(1)
-	}
-	if err != nil {
-		return err
-	}
-	return send(part)
-}
-
 // ListTables implements tampv1.TampServer. It includes every table that exists throughout the call.
 func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_ListTablesServer) error {
 	ctx := stream.Context()

@@ -129,6 +129,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 		return true
 	})
 	c.raiseVersion(t)
+	t.history.wake()
 	// Nothing could resume deleting once the name is gone.
 	t.dropped, t.deletingPaused = true, false
 	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)

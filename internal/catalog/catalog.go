@@ -60,6 +60,7 @@ type Catalog struct {
 	images     btree.Map[uint64, *Image] // Of the tables that are not in stale.
 	stale      []*Table
 	entries    uint64 // Applied by this process.
+	followed   followed
 	observer   Observer
 	runs       []Run  // Scratch.
 	buf        []byte // Scratch.
@@ -100,6 +101,7 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.entries++
 	c.timeMs = max(c.timeMs, e.GetTimeMs())
 	c.verdicts.forget(c.timeMs - int64(c.settings.GetVerdictMemoryMs()))
+	c.followed.forget(c.timeMs)
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)

@@ -14,9 +14,10 @@ type Table struct {
 	reserved Spans[*Job]
 	pins     btree.Set[uint64] // Their counters.
 
-	image     *Image // Nil if the table has changed since the last was made.
-	stale     bool   // It is in the catalog's stale list.
-	changedIn uint64 // The last entry that raised the version.
+	image     *Image   // Nil if the table has changed since the last was made.
+	stale     bool     // It is in the catalog's stale list.
+	changedIn uint64   // The last entry that raised the version.
+	history   *history // Nil unless a reader follows the table on this replica.
 }
 
 // tableState is the part of a table that an Image copies.
@@ -169,6 +170,9 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 // replaceRuns is the one way in which live runs change: those in s go, and packed ones come.
 func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
 	c.raiseVersion(t)
+	if t.history != nil {
+		t.history.record(t, s)
+	}
 	old := t.runs.around(s, 1, c.runs)
 	runs := old[len(old):]
 	var removed size

@@ -425,13 +425,20 @@ func (x *Answer) GetRefusal() *Refusal {
 
 // Each filter that is set narrows the listing. Ranges include both ends.
 type ListFilesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Partition     *string                `protobuf:"bytes,2,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
-	MinWindow     *int64                 `protobuf:"varint,3,opt,name=min_window,json=minWindow,proto3,oneof" json:"min_window,omitempty"`
-	MaxWindow     *int64                 `protobuf:"varint,4,opt,name=max_window,json=maxWindow,proto3,oneof" json:"max_window,omitempty"`
-	MinKey        []byte                 `protobuf:"bytes,5,opt,name=min_key,json=minKey,proto3,oneof" json:"min_key,omitempty"`
-	MaxKey        []byte                 `protobuf:"bytes,6,opt,name=max_key,json=maxKey,proto3,oneof" json:"max_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Partition *string                `protobuf:"bytes,2,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	MinWindow *int64                 `protobuf:"varint,3,opt,name=min_window,json=minWindow,proto3,oneof" json:"min_window,omitempty"`
+	MaxWindow *int64                 `protobuf:"varint,4,opt,name=max_window,json=maxWindow,proto3,oneof" json:"max_window,omitempty"`
+	MinKey    []byte                 `protobuf:"bytes,5,opt,name=min_key,json=minKey,proto3,oneof" json:"min_key,omitempty"`
+	MaxKey    []byte                 `protobuf:"bytes,6,opt,name=max_key,json=maxKey,proto3,oneof" json:"max_key,omitempty"`
+	// Asks for a cursor, and makes the answering replica remember the table's changes from now on.
+	Follow bool `protobuf:"varint,7,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The cursor of an earlier listing with the same filters. It implies follow. The answer has only
+	// what changed since, if the replica remembers that far back, and otherwise everything.
+	Since string `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
+	// With since: how long to wait for a newer version. At most 60 s.
+	WaitMs        uint64 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,12 +515,40 @@ func (x *ListFilesRequest) GetMaxKey() []byte {
 	return nil
 }
 
+func (x *ListFilesRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *ListFilesRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *ListFilesRequest) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first part only.
-	Table         *Table `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Runs          []*Run `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	Table *Table `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Runs  []*Run `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// In the first part, for a follower: names this version. It is opaque, and good on any node.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// In the first part. If true, take the listing of since, remove its runs in every part's replaced,
+	// and then add every part's runs. If false, this is a whole listing.
+	ChangesOnly bool `protobuf:"varint,4,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// Disjoint, and in the order of runs.
+	Replaced      []*Span `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +597,96 @@ func (x *Listing) GetRuns() []*Run {
 	return nil
 }
 
+func (x *Listing) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Listing) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
+func (x *Listing) GetReplaced() []*Span {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+// The runs of one cell from one position to another, both included.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Span) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Span) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Span) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Span) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type GetTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -573,7 +698,7 @@ type GetTableRequest struct {
 
 func (x *GetTableRequest) Reset() {
 	*x = GetTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +710,7 @@ func (x *GetTableRequest) String() string {
 func (*GetTableRequest) ProtoMessage() {}
 
 func (x *GetTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +723,7 @@ func (x *GetTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTableRequest.ProtoReflect.Descriptor instead.
 func (*GetTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTableRequest) GetTable() string {
@@ -626,7 +751,7 @@ type GetTableResponse struct {
 
 func (x *GetTableResponse) Reset() {
 	*x = GetTableResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +763,7 @@ func (x *GetTableResponse) String() string {
 func (*GetTableResponse) ProtoMessage() {}
 
 func (x *GetTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +776,7 @@ func (x *GetTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTableResponse.ProtoReflect.Descriptor instead.
 func (*GetTableResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetTableResponse) GetTable() *Table {
@@ -677,7 +802,7 @@ type CreateTableRequest struct {
 
 func (x *CreateTableRequest) Reset() {
 	*x = CreateTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +814,7 @@ func (x *CreateTableRequest) String() string {
 func (*CreateTableRequest) ProtoMessage() {}
 
 func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +827,7 @@ func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTableRequest.ProtoReflect.Descriptor instead.
 func (*CreateTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateTableRequest) GetSpec() *TableSpec {
@@ -731,7 +856,7 @@ type AlterTableRequest struct {
 
 func (x *AlterTableRequest) Reset() {
 	*x = AlterTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +868,7 @@ func (x *AlterTableRequest) String() string {
 func (*AlterTableRequest) ProtoMessage() {}
 
 func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +881,7 @@ func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTableRequest.ProtoReflect.Descriptor instead.
 func (*AlterTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AlterTableRequest) GetTable() string {
@@ -819,7 +944,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +956,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +969,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -871,7 +996,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1008,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1021,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTablesRequest) GetPrefix() string {
@@ -916,7 +1041,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1053,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1066,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTablesResponse) GetTables() []*Table {
@@ -965,7 +1090,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1102,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1115,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -1032,7 +1157,7 @@ type JobStatus struct {
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1169,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1182,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JobStatus) GetTable() string {
@@ -1127,7 +1252,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1264,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1277,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListJobsResponse) GetJobs() []*JobStatus {
@@ -1179,7 +1304,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1316,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1329,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelJobRequest) GetTable() string {
@@ -1232,7 +1357,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1369,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1382,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -1283,7 +1408,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1420,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1433,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -1326,7 +1451,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1463,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1476,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
 }
 
 type StatusRequest struct {
@@ -1362,7 +1487,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1499,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1512,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
 }
 
 var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
@@ -1415,7 +1540,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12*\n" +
 	"\averdict\x18\x03 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
-	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"\x93\x02\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"\xda\x02\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -1424,7 +1549,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"max_window\x18\x04 \x01(\x03H\x02R\tmaxWindow\x88\x01\x01\x12\x1c\n" +
 	"\amin_key\x18\x05 \x01(\fH\x03R\x06minKey\x88\x01\x01\x12\x1c\n" +
-	"\amax_key\x18\x06 \x01(\fH\x04R\x06maxKey\x88\x01\x01B\f\n" +
+	"\amax_key\x18\x06 \x01(\fH\x04R\x06maxKey\x88\x01\x01\x12\x16\n" +
+	"\x06follow\x18\a \x01(\bR\x06follow\x12\x14\n" +
+	"\x05since\x18\b \x01(\tR\x05since\x12\x17\n" +
+	"\await_ms\x18\t \x01(\x04R\x06waitMsB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -1432,10 +1560,18 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"Q\n" +
+	"\b_max_key\"\xb7\x01\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
-	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\"C\n" +
+	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
+	"\fchanges_only\x18\x04 \x01(\bR\vchangesOnly\x12)\n" +
+	"\breplaced\x18\x05 \x03(\v2\r.tamp.v1.SpanR\breplaced\"f\n" +
+	"\x04Span\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\"C\n" +
 	"\x0fGetTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\"T\n" +
@@ -1532,7 +1668,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -1541,118 +1677,120 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Answer)(nil),                  // 4: tamp.v1.Answer
 	(*ListFilesRequest)(nil),        // 5: tamp.v1.ListFilesRequest
 	(*Listing)(nil),                 // 6: tamp.v1.Listing
-	(*GetTableRequest)(nil),         // 7: tamp.v1.GetTableRequest
-	(*GetTableResponse)(nil),        // 8: tamp.v1.GetTableResponse
-	(*CreateTableRequest)(nil),      // 9: tamp.v1.CreateTableRequest
-	(*AlterTableRequest)(nil),       // 10: tamp.v1.AlterTableRequest
-	(*DropTableRequest)(nil),        // 11: tamp.v1.DropTableRequest
-	(*ListTablesRequest)(nil),       // 12: tamp.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),      // 13: tamp.v1.ListTablesResponse
-	(*ListJobsRequest)(nil),         // 14: tamp.v1.ListJobsRequest
-	(*JobStatus)(nil),               // 15: tamp.v1.JobStatus
-	(*ListJobsResponse)(nil),        // 16: tamp.v1.ListJobsResponse
-	(*CancelJobRequest)(nil),        // 17: tamp.v1.CancelJobRequest
-	(*InitRequest)(nil),             // 18: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),        // 19: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 20: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 21: tamp.v1.StatusRequest
-	(*BeginIngestRequest)(nil),      // 22: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 23: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 24: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 25: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 26: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 27: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 28: tamp.v1.DeclineRequest
-	(*Lease)(nil),                   // 29: tamp.v1.Lease
-	(*Verdict)(nil),                 // 30: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 31: tamp.v1.Refusal
-	(*Table)(nil),                   // 32: tamp.v1.Table
-	(*Run)(nil),                     // 33: tamp.v1.Run
-	(*TableSpec)(nil),               // 34: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 35: tamp.v1.Policy
-	(*Job)(nil),                     // 36: tamp.v1.Job
-	(*Genesis)(nil),                 // 37: tamp.v1.Genesis
-	(*Settings)(nil),                // 38: tamp.v1.Settings
-	(*CreateCredentialRequest)(nil), // 39: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 40: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 41: tamp.v1.ListCredentialsRequest
-	(*Credential)(nil),              // 42: tamp.v1.Credential
-	(*CredentialList)(nil),          // 43: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 44: tamp.v1.NodeStatus
+	(*Span)(nil),                    // 7: tamp.v1.Span
+	(*GetTableRequest)(nil),         // 8: tamp.v1.GetTableRequest
+	(*GetTableResponse)(nil),        // 9: tamp.v1.GetTableResponse
+	(*CreateTableRequest)(nil),      // 10: tamp.v1.CreateTableRequest
+	(*AlterTableRequest)(nil),       // 11: tamp.v1.AlterTableRequest
+	(*DropTableRequest)(nil),        // 12: tamp.v1.DropTableRequest
+	(*ListTablesRequest)(nil),       // 13: tamp.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),      // 14: tamp.v1.ListTablesResponse
+	(*ListJobsRequest)(nil),         // 15: tamp.v1.ListJobsRequest
+	(*JobStatus)(nil),               // 16: tamp.v1.JobStatus
+	(*ListJobsResponse)(nil),        // 17: tamp.v1.ListJobsResponse
+	(*CancelJobRequest)(nil),        // 18: tamp.v1.CancelJobRequest
+	(*InitRequest)(nil),             // 19: tamp.v1.InitRequest
+	(*ConfigureRequest)(nil),        // 20: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 21: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 22: tamp.v1.StatusRequest
+	(*BeginIngestRequest)(nil),      // 23: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 24: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 25: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 26: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 27: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 28: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 29: tamp.v1.DeclineRequest
+	(*Lease)(nil),                   // 30: tamp.v1.Lease
+	(*Verdict)(nil),                 // 31: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 32: tamp.v1.Refusal
+	(*Table)(nil),                   // 33: tamp.v1.Table
+	(*Run)(nil),                     // 34: tamp.v1.Run
+	(*TableSpec)(nil),               // 35: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 36: tamp.v1.Policy
+	(*Job)(nil),                     // 37: tamp.v1.Job
+	(*Genesis)(nil),                 // 38: tamp.v1.Genesis
+	(*Settings)(nil),                // 39: tamp.v1.Settings
+	(*CreateCredentialRequest)(nil), // 40: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 41: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 42: tamp.v1.ListCredentialsRequest
+	(*Credential)(nil),              // 43: tamp.v1.Credential
+	(*CredentialList)(nil),          // 44: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 45: tamp.v1.NodeStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	22, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	23, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	24, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	25, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	26, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	27, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	28, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	29, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	30, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	31, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	32, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	33, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
-	32, // 14: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	34, // 15: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	35, // 16: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	32, // 17: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	36, // 18: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 19: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	15, // 20: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	37, // 21: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	38, // 22: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 23: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	22, // 24: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	23, // 25: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	24, // 26: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	25, // 27: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	26, // 28: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	27, // 29: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 30: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	7,  // 31: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	9,  // 32: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	10, // 33: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	11, // 34: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	12, // 35: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	14, // 36: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	17, // 37: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	39, // 38: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	40, // 39: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	41, // 40: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	18, // 41: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	19, // 42: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	20, // 43: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	21, // 44: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	2,  // 45: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	29, // 46: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	29, // 47: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	29, // 48: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	30, // 49: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	30, // 50: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	30, // 51: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 52: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	8,  // 53: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	32, // 54: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	32, // 55: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	32, // 56: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	13, // 57: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	16, // 58: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	32, // 59: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	42, // 60: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	42, // 61: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	43, // 62: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	44, // 63: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	38, // 64: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	44, // 65: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	44, // 66: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	45, // [45:67] is the sub-list for method output_type
-	23, // [23:45] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	24, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	25, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	26, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	27, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	28, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	29, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	30, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	31, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	32, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	33, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	34, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
+	33, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	35, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	36, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	33, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	37, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 20: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	16, // 21: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	38, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	39, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 24: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	23, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	24, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	25, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	26, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	27, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	28, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 31: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 32: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 33: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 34: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	12, // 35: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	13, // 36: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	15, // 37: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	18, // 38: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	40, // 39: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	41, // 40: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	42, // 41: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	19, // 42: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	20, // 43: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	21, // 44: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	22, // 45: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	2,  // 46: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	30, // 47: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	30, // 48: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	30, // 49: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	31, // 50: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	31, // 51: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	31, // 52: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 53: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 54: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	33, // 55: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	33, // 56: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	33, // 57: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	14, // 58: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	17, // 59: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	33, // 60: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	43, // 61: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	43, // 62: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	44, // 63: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	45, // 64: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	39, // 65: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	45, // 66: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	45, // 67: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	46, // [46:68] is the sub-list for method output_type
+	24, // [24:46] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -1674,14 +1812,14 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		(*Call_Decline)(nil),
 	}
 	file_proto_tamp_v1_tamp_proto_msgTypes[4].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrystone/tamp/internal/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	maxFollowWaitMs = 60_000
+	// A waiting follower reads again this often. No signal comes from a replica that is cut off, or
+	// whose catalog a snapshot has replaced.
+	followRecheck = time.Second
+)
+
+// ListFiles implements tampv1.TampServer.
+func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
+	ctx := stream.Context()
+	return read[tampv1.Listing]{
+		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,
+		send: func(part *tampv1.Listing) error {
+			if part.Table == nil && len(part.Runs)+len(part.Replaced) == 0 {
+				return nil // A sign of life from a replica that waits.
+			}
+			return stream.Send(part)
+		},
+		local: func(shard uint32) (err error) {
+			var update catalog.Update
+			if req.Follow || req.Since != "" {
+				update, err = s.awaitUpdate(ctx, shard, req, stream.Send)
+			} else {
+				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.Image() })
+			}
+			if err != nil {
+				return err
+			}
+			return s.sendListing(update, req, stream.Send)
+		},
+	}.ofTable(ctx, s, req.Table)
+}
+
+type changeSignal chan struct{}
+
+func (s changeSignal) Fire() { close(s) }
+
+// awaitUpdate returns once the table is not at the request's cursor, or the wait is over.
+func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, err error) {
+	since, err := catalog.ParseCursor(req.Since)
+	if err != nil {
+		return update, badRequest(err)
+	}
+	if req.WaitMs > maxFollowWaitMs {
+		return update, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
+	}
+	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
+	for {
+		changed := make(changeSignal)
+		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+			update = c.Follow(t, since)
+			changed, _ = t.Signal(changed).(changeSignal)
+		})
+		left := time.Until(end)
+		if err != nil || update.Cursor != since || left <= 0 {
+			return update, err
+		}
+		if relayed(ctx) != "" {
+			if err := send(&tampv1.Listing{}); err != nil {
+				return update, err
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(left, followRecheck)):
+		case <-ctx.Done():
+			return update, statusOfFault(ctx.Err())
+		}
+	}
+}
+
+func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) error {
+	w := listingWriter{send: send, limit: s.longListings, part: &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}}
+	if update.Cursor != (catalog.Cursor{}) {
+		w.part.Cursor = update.Cursor.String()
+	}
+	if update.ChangesOnly {
+		update.Changes(filter, w.addSpan, w.addRun)
+	} else {
+		update.List(filter, w.addRun)
+	}
+	if w.long {
+		defer w.limit.Release(1)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	return send(w.part)
+}
+
+// A listingWriter cuts a listing into parts.
+type listingWriter struct {
+	send  func(*tampv1.Listing) error
+	limit *semaphore.Weighted
+	part  *tampv1.Listing
+	size  int
+	long  bool // It counts against the limit.
+	err   error
+}
+
+func (w *listingWriter) addRun(run *tampv1.Run) bool {
+	w.makeRoom(run.SizeVT())
+	w.part.Runs = append(w.part.Runs, run)
+	return w.err == nil
+}
+
+func (w *listingWriter) addSpan(s *tampv1.Span) bool {
+	w.makeRoom(s.SizeVT())
+	w.part.Replaced = append(w.part.Replaced, s)
+	return w.err == nil
+}
+
+func (w *listingWriter) makeRoom(size int) {
+	if w.size == 0 || w.size+size <= partBytes {
+		w.size += size
+		return
+	}
+	if w.long = w.long || w.limit.TryAcquire(1); !w.long {
+		w.err = statusOfRefusal(&tampv1.Refusal{
+			Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
+			Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
+		})
+		return
+	}
+	w.err = w.send(w.part)
+	w.part, w.size = &tampv1.Listing{Runs: make([]*tampv1.Run, 0, len(w.part.Runs))}, size
+}

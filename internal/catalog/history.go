@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A history keeps this many changes, and one more for each of the table's runs. Beyond that a whole
+	// listing is the smaller answer. A large table, which takes long to list, so has a long history.
+	minHistory = 1024
+	// A history ends between one and two of these after its last reader asked. No listing lasts longer.
+	historyIdleMs = 300_000
+)
+
+// A history says where a table changed, but not how: a follower gets what stands in those places now.
+// It is this replica's own, and no part of the replicated state.
+type history struct {
+	// Every change after this version is in changes, oldest first. Readers share the slice, so it is
+	// only appended to or cut at the front.
+	after   uint64
+	changes []change
+	// Whether a reader asked since the last sweep.
+	asked  bool
+	signal Signal
+}
+
+type change struct {
+	version uint64
+	Span
+}
+
+// A Signal is fired once, during Apply, when its table changes.
+type Signal interface{ Fire() }
+
+func (h *history) record(t *Table, s Span) {
+	if n := len(h.changes); n > 0 && h.changes[n-1].Partition == s.Partition {
+		s.Partition = h.changes[n-1].Partition
+	} else {
+		s.Cell = s.Detached()
+	}
+	h.changes = append(h.changes, change{t.version, s})
+	if extra := len(h.changes) - minHistory - int(t.size.runs); extra > 0 {
+		h.after, h.changes = h.changes[extra-1].version, h.changes[extra:]
+	}
+	h.wake()
+}
+
+func (h *history) wake() {
+	if h != nil && h.signal != nil {
+		h.signal.Fire()
+		h.signal = nil
+	}
+}
+
+// followed holds the tables that have a history.
+type followed struct {
+	tables  []*Table
+	sweptMs int64
+}
+
+func (f *followed) forget(timeMs int64) {
+	if timeMs-f.sweptMs < historyIdleMs {
+		return
+	}
+	f.sweptMs = timeMs
+	f.tables = slices.DeleteFunc(f.tables, func(t *Table) bool {
+		if t.history.asked {
+			t.history.asked = false
+		} else {
+			t.history = nil
+		}
+		return t.history == nil
+	})
+}
+
+// A Cursor names one version of one table. Ids and versions may be issued again after a loss of
+// history, so it has the incarnation too. The zero Cursor names none.
+type Cursor struct {
+	incarnation    uint32
+	table, version uint64
+}
+
+const cursorFormat = "%08x-%d-%d"
+
+func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, c.incarnation, c.table, c.version) }
+
+// ParseCursor reads what String wrote. The empty string is the zero Cursor.
+func ParseCursor(text string) (c Cursor, err error) {
+	if text == "" {
+		return c, nil
+	}
+	if _, err := fmt.Sscanf(text, cursorFormat, &c.incarnation, &c.table, &c.version); err != nil || c.String() != text {
+		return c, fmt.Errorf("%.80q is not a cursor: give one from a listing, or set follow to get the first", text)
+	}
+	return c, nil
+}
+
+// An Update takes a follower from one version of a table to another. It may be used on any goroutine.
+type Update struct {
+	*Image
+	Cursor Cursor
+	// ChangesOnly is false if the follower needs the whole image.
+	ChangesOnly bool
+	changes     []change
+}
+
+// Follow returns the update from a cursor to the present, and keeps the table's history from now on.
+func (c *Catalog) Follow(t *Table, since Cursor) Update {
+	if t.history == nil {
+		t.history = &history{after: t.version}
+		c.followed.tables = append(c.followed.tables, t)
+	}
+	h := t.history
+	h.asked = true
+	u := Update{Image: t.Image(), Cursor: Cursor{c.Incarnation(), t.table, t.version}}
+	u.ChangesOnly = since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
+	if u.ChangesOnly {
+		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })
+		u.changes = h.changes[first:]
+	}
+	return u
+}
+
+// Signal returns the signal of a followed table's next change, which is spare if it has none yet.
+// All waiters share one, so a waiter that gives up leaves nothing behind.
+func (t *Table) Signal(spare Signal) Signal {
+	if t.history.signal == nil {
+		t.history.signal = spare
+	}
+	return t.history.signal
+}
+
+// Changes yields each span that changed and that the filters touch, and then the runs now in it.
+func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func(*tampv1.Run) bool) {
+	unpacker, keep := unpacker{folder: u.folder, sizeHint: maxPageBytes}, keyFilter(filter)
+	for _, s := range joinSpans(u.changes) {
+		if !s.selectedBy(filter) {
+			continue
+		}
+		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
+			return
+		}
+		for run := range u.runs.from(s.first()) {
+			if run.Cell != s.Cell || run.Position > s.Last {
+				break
+			}
+			if out := unpacker.run(run, keep); out != nil && !yield(out) {
+				return
+			}
+		}
+	}
+}
+
+func (a Cell) selectedBy(filter *tampv1.ListFilesRequest) bool {
+	return (filter.Partition == nil || a.Partition == filter.GetPartition()) &&
+		(filter.MinWindow == nil || a.Window >= filter.GetMinWindow()) && (filter.MaxWindow == nil || a.Window <= filter.GetMaxWindow())
+}
+
+// joinSpans returns the union of the changes' spans, in a listing's order.
+func joinSpans(changes []change) []Span {
+	spans := make([]Span, len(changes))
+	for i := range changes {
+		spans[i] = changes[i].Span
+	}
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Or(a.Compare(b.Cell), cmp.Compare(a.First, b.First)) })
+	joined := spans[:0]
+	for _, s := range spans {
+		if n := len(joined) - 1; n >= 0 && joined[n].Cell == s.Cell && s.First <= joined[n].Last+1 {
+			joined[n].Last = max(joined[n].Last, s.Last)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
