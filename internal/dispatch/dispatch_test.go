@@ -198,6 +198,21 @@ func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
 	}
 }
 
+func TestALoadedCatalogKeepsTheWorkBesideAQuarantinedRun(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", 0, 1, 1)
+	for _, worker := range []string{"w1", "w2"} {
+		job := r.grant(r.plan(worker))
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	r.ingest("t", 1, 1, 1)
+	r.Dispatcher = New(r.catalog)
+	r.Lead()
+	if jobs := r.drain(); jobs != 1 {
+		t.Fatalf("%d jobs ran in the sound cell", jobs)
+	}
+}
+
 func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 	r := newRig(t, nil, "t")
 	r.ingest("t", 0, ones(10)...)
