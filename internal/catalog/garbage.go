@@ -40,14 +40,14 @@ type garbageRecord struct {
 }
 
 func parseGarbage(body string) garbageRecord {
-	r := reader{rest: body}
+	r := reader{s: body}
 	g := garbageRecord{dueMs: r.varint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
-	g.names = r.rest
+	g.names = r.rest()
 	return g
 }
 
 func (g garbageRecord) files(yield func(origin, string) bool) {
-	for r := (reader{rest: g.names}); r.rest != ""; {
+	for r := (reader{s: g.names}); r.more(); {
 		if !yield(r.origin(), r.string()) {
 			return
 		}
@@ -65,11 +65,11 @@ func countGarbage(body string) (n uint64) {
 func (g *garbageLog) records(yield func(uint64, string) bool) {
 	number := g.collected
 	for i := 0; i <= len(g.chunks); i++ {
-		r := reader{rest: g.tail}
+		r := reader{s: g.tail}
 		if i < len(g.chunks) {
-			r.rest = g.chunks[i]
+			r.s = g.chunks[i]
 		}
-		for r.rest != "" {
+		for r.more() {
 			if number++; !yield(number, r.string()) {
 				return
 			}
@@ -93,12 +93,12 @@ func (g *garbageLog) append(record []byte) {
 // trim takes the records up to a number off the front, and yields them.
 func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 	cut := func(chunk string) string {
-		r := reader{rest: chunk}
-		for g.collected < through && r.rest != "" {
+		r := reader{s: chunk}
+		for g.collected < through && r.more() {
 			g.collected++
 			yield(g.collected, r.string())
 		}
-		return r.rest
+		return r.rest()
 	}
 	var kept []string
 	for _, chunk := range g.chunks {

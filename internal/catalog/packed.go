@@ -9,24 +9,26 @@ func appendString[T string | []byte](b []byte, s T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
 }
 
-// A reader takes values off the front of a packed string. Past the end it gives zeros, and sets short.
+// A reader takes values off the front of a packed string. Past the end it gives zeros.
 type reader struct {
-	rest  string
-	short bool
+	s  string
+	at int
 }
 
-func (r *reader) uvarint() uint64 {
-	var v uint64
-	for i := 0; i < len(r.rest) && i < binary.MaxVarintLen64; i++ {
-		b := r.rest[i]
-		v |= uint64(b&0x7f) << (7 * uint(i))
-		if b < 0x80 {
-			r.rest = r.rest[i+1:]
-			return v
+func (r *reader) more() bool   { return r.at < len(r.s) }
+func (r *reader) rest() string { return r.s[r.at:] }
+
+func (r *reader) uvarint() (v uint64) {
+	s, at := r.s, r.at
+	for shift := uint(0); uint(at) < uint(len(s)); shift += 7 {
+		b := s[at]
+		at++
+		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+			break
 		}
 	}
-	r.rest, r.short = "", true
-	return 0
+	r.at = at
+	return v
 }
 
 func (r *reader) varint() int64 {
@@ -35,28 +37,37 @@ func (r *reader) varint() int64 {
 }
 
 func (r *reader) take(n uint64) string {
-	if n > uint64(len(r.rest)) {
-		r.rest, r.short = "", true
-		return ""
-	}
-	s := r.rest[:n]
-	r.rest = r.rest[n:]
-	return s
+	start := r.at
+	r.at += int(min(n, uint64(len(r.s)-start)))
+	return r.s[start:r.at]
 }
 
 func (r *reader) string() string { return r.take(r.uvarint()) }
 
 func (r *reader) fixed32() uint32 {
-	s := r.take(4)
-	if len(s) < 4 {
-		return 0
+	if s := r.take(4); len(s) == 4 {
+		return binary.LittleEndian.Uint32([]byte(s))
 	}
-	return uint32(s[0]) | uint32(s[1])<<8 | uint32(s[2])<<16 | uint32(s[3])<<24
+	return 0
 }
 
 func (r *reader) fixed64() uint64 {
-	low := r.fixed32()
-	return uint64(low) | uint64(r.fixed32())<<32
+	if s := r.take(8); len(s) == 8 {
+		return binary.LittleEndian.Uint64([]byte(s))
+	}
+	return 0
+}
+
+// prefetch has the processor fetch all of s at once. Reading records would otherwise wait for memory
+// once for each, since each one's length says where the next starts.
+//
+//go:noinline
+func prefetch(s string) (sum byte) {
+	const cacheLineBytes = 64
+	for i := 0; i < len(s); i += cacheLineBytes {
+		sum += s[i]
+	}
+	return sum
 }
 
 // frame puts the length of b[start:] before it.

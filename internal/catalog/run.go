@@ -134,23 +134,23 @@ func eachRun(s string) func(yield func(*Run) bool) {
 
 // cut reads the first record of s and returns the rest.
 func (run *Run) cut(s string) string {
-	outer := reader{rest: s}
-	r := reader{rest: outer.string()}
+	outer := reader{s: s}
+	r := reader{s: outer.string()}
 	run.Place, run.Bytes = r.place(), r.uvarint()
-	run.record, run.filing = s[:len(s)-len(outer.rest)], r.rest
-	return outer.rest
+	run.record, run.filing = s[:outer.at], r.rest()
+	return outer.rest()
 }
 
 func (run *Run) origin() origin {
-	r := reader{rest: run.filing}
+	r := reader{s: run.filing}
 	return r.origin()
 }
 
 // files yields the run's files in key order.
 func (run *Run) files() func(yield func(file) bool) {
 	return func(yield func(file) bool) {
-		r := reader{rest: run.filing}
-		for r.origin(); r.rest != ""; {
+		r := reader{s: run.filing}
+		for r.origin(); r.more(); {
 			if !yield(r.file()) {
 				return
 			}

@@ -21,19 +21,19 @@ type page struct {
 }
 
 func newPage(data string) page {
-	r := reader{rest: data}
+	r := reader{s: data}
 	var last reader
-	for r.rest != "" {
-		last.rest = r.string()
+	for r.more() {
+		last.s = r.string()
 	}
 	return page{last.place(), data}
 }
 
 // offset returns where the page's first run at or after a place starts.
 func (p page) offset(at Place) int {
-	for r := (reader{rest: p.data}); r.rest != ""; {
-		start := len(p.data) - len(r.rest)
-		if record := (reader{rest: r.string()}); !record.place().Less(at) {
+	for r := (reader{s: p.data}); r.more(); {
+		start := r.at
+		if record := (reader{s: r.string()}); !record.place().Less(at) {
 			return start
 		}
 	}
@@ -72,6 +72,7 @@ func (l runList) around(s Span, margin int, buf []Run) []Run {
 	before, after, sawCellStart := 0, 0, false
 	pivot := page{last: s.first()}
 	l.pages.Ascend(pivot, func(p page) bool {
+		prefetch(p.data[:min(len(p.data), maxPageBytes)])
 		var run Run
 		for rest := p.data; rest != ""; {
 			rest = run.cut(rest)
@@ -158,9 +159,9 @@ func appendPages(pages []page, data string) []page {
 	target := min(len(data)*2/3, maxPageBytes)
 	for data != "" {
 		size := 0
-		for r := (reader{rest: data}); r.rest != ""; {
+		for r := (reader{s: data}); r.more(); {
 			r.string()
-			end := len(data) - len(r.rest)
+			end := r.at
 			if size > 0 && end > target {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -37,11 +38,12 @@ func BenchmarkJob(b *testing.B) {
 	for i := range b.N {
 		r.apply(result(r.apply(beginIngest(names[zipf.Uint64()])), int64(i), fanIn, 1000))
 	}
-	b.ReportAllocs()
 	b.ResetTimer()
+	var serial time.Duration
 	var running [2][]*wire.Command
 	claim := &wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}
 	for turn := 0; r.catalog.OpenLeases() > 0 || turn == 0; turn++ {
+		start := time.Now()
 		entry := &wire.Entry{Commands: running[turn%2]}
 		for range perEntry {
 			claim.Call++
@@ -55,7 +57,7 @@ func BenchmarkJob(b *testing.B) {
 				r.Settle(g)
 			}
 		}
-		b.StopTimer()
+		serial += time.Since(start)
 		running[turn%2] = nil
 		for _, o := range outcomes {
 			if o.GetLease() != nil {
@@ -64,6 +66,7 @@ func BenchmarkJob(b *testing.B) {
 				b.Fatal(o)
 			}
 		}
-		b.StartTimer()
 	}
+	// Stopping the benchmark's own timer would stop the world, and cost this goroutine its caches.
+	b.ReportMetric(float64(serial)/float64(b.N), "ns/op")
 }
