@@ -147,7 +147,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	for _, j := range t.reserved.All {
+	for _, j := range t.jobList {
 		if j.ID == req.GetJob() {
 			c.cancel(j)
 			return &wire.Outcome{Table: t.Info()}

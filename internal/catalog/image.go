@@ -52,10 +52,10 @@ func (im *Image) List(filter *tampv1.ListFilesRequest, yield func(*tampv1.Run) b
 	}
 }
 
-func keyFilter(filter *tampv1.ListFilesRequest) func(file) bool {
+func keyFilter(filter *tampv1.ListFilesRequest) func(*file) bool {
 	if filter.MinKey == nil && filter.MaxKey == nil {
 		return nil
 	}
 	minKey, maxKey := string(filter.GetMinKey()), string(filter.GetMaxKey())
-	return func(f file) bool { return f.maxKey >= minKey && (filter.MaxKey == nil || f.minKey <= maxKey) }
+	return func(f *file) bool { return f.maxKey >= minKey && (filter.MaxKey == nil || f.minKey <= maxKey) }
 }

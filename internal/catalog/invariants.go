@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
@@ -55,19 +56,29 @@ func (c *Catalog) checkTable(t *Table) error {
 	if int64(len(jobs)) != t.jobs {
 		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.jobs)
 	}
+	held := 0
 	for _, j := range jobs {
-		var live string
+		var live strings.Builder
 		for _, s := range j.spans {
 			for _, run := range t.runs.around(s, 0, nil) {
-				live += run.record
+				live.WriteString(run.record)
+				held++
 			}
 		}
-		if live != j.inputs || !slices.IsSorted(j.Positions()) {
+		if live.String() != j.inputs || !slices.IsSorted(j.Positions()) {
 			return fmt.Errorf("job %d has inputs that are not the live runs it reserves", j.ID)
 		}
 		if (j.lease == nil) != (c.waiting[j.ID] == j) {
 			return fmt.Errorf("job %d must either run or wait", j.ID)
 		}
+	}
+	for run := range t.Runs {
+		if t.Reserved(run.Position) {
+			held--
+		}
+	}
+	if held != 0 {
+		return fmt.Errorf("its jobs hold %d runs more than are reserved", held)
 	}
 	return nil
 }

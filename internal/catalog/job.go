@@ -27,16 +27,12 @@ type Job struct {
 	attempts          uint32
 	worker, build     string
 	lease             *lease // Nil while it waits.
+	listed            int    // Its index in its table's jobList.
+	positions         []uint64
 }
 
-// Positions returns the positions of the job's inputs.
-func (j *Job) Positions() []uint64 {
-	var positions []uint64
-	for run := range eachRun(j.inputs) {
-		positions = append(positions, run.Position)
-	}
-	return positions
-}
+// Positions returns the positions of the job's inputs. They must not be changed.
+func (j *Job) Positions() []uint64 { return j.positions }
 
 // Waiting returns the job with this id if it needs an attempt, or nil.
 func (c *Catalog) Waiting(id uint64) *Job { return c.waiting[id] }
@@ -84,35 +80,37 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 	}
 	runs := t.runs.around(Span{cell, positions[0], positions[len(positions)-1]}, 1, c.runs)
 	c.runs = runs
-	var spans []Span
-	matched, size, adjacent := 0, 0, false
+	// The inputs lie in these parts of runs.
+	type part struct{ first, end int }
+	parts := make([]part, 0, 4)
+	matched, size := 0, 0
 	for i := range runs {
-		if matched == len(positions) || runs[i].Position != positions[matched] {
-			adjacent = false
+		if matched == len(positions) || runs[i].Position != positions[matched] || t.reserved.Has(runs[i].Position) {
 			continue
 		}
-		if !adjacent {
-			spans = append(spans, Span{Cell: cell, First: runs[i].Position})
+		if matched == 0 || parts[len(parts)-1].end != i {
+			parts = append(parts, part{first: i})
 		}
-		spans[len(spans)-1].Last = runs[i].Position
-		matched, size, adjacent = matched+1, size+len(runs[i].record), true
+		parts[len(parts)-1].end = i + 1
+		matched, size = matched+1, size+len(runs[i].record)
 	}
 	newestWins := t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
-	if matched < len(positions) || (newestWins && len(spans) > 1) || slices.ContainsFunc(spans, t.reserved.Overlaps) {
+	if matched < len(positions) || (newestWins && len(parts) > 1) {
 		return nil
 	}
 
-	j := &Job{ID: id, Table: t, spans: spans, mayDropTombstones: newestWins && runs[0].Position == positions[0]}
+	j := &Job{ID: id, Table: t, positions: positions, listed: len(t.jobList), mayDropTombstones: newestWins && parts[0].first == 0}
+	t.jobList = append(t.jobList, j)
 	var inputs strings.Builder
 	inputs.Grow(size)
-	for _, s := range spans {
-		first := slices.IndexFunc(runs, func(run Run) bool { return run.Position == s.First })
-		last := first
-		for ; last < len(runs) && runs[last].Position <= s.Last; last++ {
-			inputs.WriteString(runs[last].record)
+	for _, p := range parts {
+		for i := p.first; i < p.end; i++ {
+			inputs.WriteString(runs[i].record)
+			t.reserved.Set(runs[i].Position, true)
 		}
-		t.reserved.Add(s, j)
-		c.observer.Reserved(t, s, runs[max(0, first-1):min(len(runs), last+1)])
+		s := SpanOf(runs[p.first:p.end])
+		j.spans = append(j.spans, s)
+		c.observer.Reserved(t, s, runs[max(0, p.first-1):min(len(runs), p.end+1)])
 	}
 	j.inputs = inputs.String()
 	c.lastJob = max(c.lastJob, id)
@@ -122,9 +120,13 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 
 // unreserve ends a job that has no open lease.
 func (c *Catalog) unreserve(j *Job) {
-	for _, s := range j.spans {
-		j.Table.reserved.Remove(s)
+	t := j.Table
+	for _, position := range j.positions {
+		t.reserved.Set(position, false)
 	}
+	last := len(t.jobList) - 1
+	t.jobList[j.listed], t.jobList[last].listed = t.jobList[last], j.listed
+	t.jobList = slices.Delete(t.jobList, last, last+1)
 	delete(c.waiting, j.ID)
 	c.countJob(j, -1)
 }
@@ -230,16 +232,7 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 }
 
 // jobsOf returns a table's jobs by rising id.
-func jobsOf(t *Table) []*Job {
-	var jobs []*Job
-	for s, j := range t.reserved.All {
-		if s == j.spans[0] {
-			jobs = append(jobs, j)
-		}
-	}
-	slices.SortFunc(jobs, byJobID)
-	return jobs
-}
+func jobsOf(t *Table) []*Job { return slices.SortedFunc(slices.Values(t.jobList), byJobID) }
 
 func (c *Catalog) allJobs() []*Job {
 	jobs := slices.Collect(maps.Values(c.waiting))

@@ -58,6 +58,27 @@ func (r *reader) fixed64() uint64 {
 	return 0
 }
 
+// firstRecord returns a reader of just the first record of s, past its length.
+func firstRecord(s string) reader {
+	r := reader{s: s}
+	n := r.uvarint()
+	return reader{s[:r.at+int(min(n, uint64(len(s)-r.at)))], r.at}
+}
+
+// skip moves past prefix, if that is what comes next.
+func (r *reader) skip(prefix []byte) bool {
+	if len(r.s)-r.at < len(prefix) {
+		return false
+	}
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if r.s[r.at+i] != prefix[i] {
+			return false
+		}
+	}
+	r.at += len(prefix)
+	return true
+}
+
 // prefetch has the processor fetch all of s at once. Reading records would otherwise wait for memory
 // once for each, since each one's length says where the next starts.
 //

@@ -33,10 +33,14 @@ type Place struct {
 
 // Less orders places as a listing does.
 func (a Place) Less(b Place) bool {
-	if c := a.Compare(b.Cell); c != 0 {
-		return c < 0
+	return a.before(&b)
+}
+
+func (a *Place) before(b *Place) bool {
+	if len(a.Partition)|len(b.Partition) != 0 && a.Partition != b.Partition {
+		return a.Partition < b.Partition
 	}
-	return a.Position < b.Position
+	return a.Window < b.Window || (a.Window == b.Window && a.Position < b.Position)
 }
 
 // An origin is the token under which a run's files were written.
@@ -94,10 +98,12 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 	return frame(b, start)
 }
 
+func appendCell(b []byte, cell Cell) []byte {
+	return binary.AppendVarint(appendString(b, cell.Partition), cell.Window)
+}
+
 func appendPlace(b []byte, at Place) []byte {
-	b = appendString(b, at.Partition)
-	b = binary.AppendVarint(b, at.Window)
-	return binary.AppendUvarint(b, at.Position)
+	return binary.AppendUvarint(appendCell(b, at.Cell), at.Position)
 }
 
 func appendOrigin(b []byte, o origin) []byte {
@@ -110,13 +116,17 @@ func (r *reader) place() Place {
 
 func (r *reader) origin() origin { return origin{r.fixed32(), r.uvarint()} }
 
-func (r *reader) file() file {
-	f := file{name: r.string(), bytes: r.uvarint(), rows: r.uvarint(), minKey: r.string(), maxKey: r.string()}
+func (r *reader) file(f *file) {
+	f.name = r.take(r.uvarint())
+	f.bytes = r.uvarint()
+	f.rows = r.uvarint()
+	f.minKey = r.take(r.uvarint())
+	f.maxKey = r.take(r.uvarint())
+	f.digest = 0
 	if f.hasDigest = r.uvarint() != 0; f.hasDigest {
 		f.digest = r.fixed64()
 	}
-	f.blob = r.string()
-	return f
+	f.blob = r.take(r.uvarint())
 }
 
 // eachRun yields the runs packed in s. The Run is reused.
@@ -134,11 +144,18 @@ func eachRun(s string) func(yield func(*Run) bool) {
 
 // cut reads the first record of s and returns the rest.
 func (run *Run) cut(s string) string {
-	outer := reader{s: s}
-	r := reader{s: outer.string()}
-	run.Place, run.Bytes = r.place(), r.uvarint()
-	run.record, run.filing = s[:outer.at], r.rest()
-	return outer.rest()
+	r := firstRecord(s)
+	run.Partition = r.take(r.uvarint())
+	run.Window = r.varint()
+	run.readFromPosition(r)
+	return s[len(r.s):]
+}
+
+// readFromPosition reads what follows a record's cell.
+func (run *Run) readFromPosition(r reader) {
+	run.Position = r.uvarint()
+	run.Bytes = r.uvarint()
+	run.record, run.filing = r.s, r.rest()
 }
 
 func (run *Run) origin() origin {
@@ -146,12 +163,13 @@ func (run *Run) origin() origin {
 	return r.origin()
 }
 
-// files yields the run's files in key order.
-func (run *Run) files() func(yield func(file) bool) {
-	return func(yield func(file) bool) {
+// files yields the run's files in key order. The file is reused.
+func (run *Run) files() func(yield func(*file) bool) {
+	return func(yield func(*file) bool) {
+		var f file
 		r := reader{s: run.filing}
 		for r.origin(); r.more(); {
-			if !yield(r.file()) {
+			if r.file(&f); !yield(&f) {
 				return
 			}
 		}
@@ -184,7 +202,7 @@ type unpacked struct {
 }
 
 // run unpacks the files that keep accepts, or all if it is nil. It returns nil if there are none.
-func (u *unpacker) run(run *Run, keep func(file) bool) *tampv1.Run {
+func (u *unpacker) run(run *Run, keep func(*file) bool) *tampv1.Run {
 	var out *tampv1.Run
 	from := run.origin()
 	for f := range run.files() {

@@ -21,40 +21,63 @@ type page struct {
 }
 
 func newPage(data string) page {
-	r := reader{s: data}
 	var last reader
-	for r.more() {
-		last.s = r.string()
+	for rest := data; rest != ""; rest = rest[len(last.s):] {
+		last = firstRecord(rest)
 	}
 	return page{last.place(), data}
 }
 
-// offset returns where the page's first run at or after a place starts.
-func (p page) offset(at Place) int {
-	for r := (reader{s: p.data}); r.more(); {
-		start := r.at
-		if record := (reader{s: r.string()}); !record.place().Less(at) {
-			return start
+// cutAt returns the packed runs at or after a place. Within the place's cell, whose packed form
+// is key, it compares bytes instead of decoding them.
+func cutAt(data string, at *Place, key []byte) string {
+	sawCell := false
+	for rest := data; rest != ""; {
+		r := firstRecord(rest)
+		if inCell := r.skip(key); (inCell && r.uvarint() >= at.Position) || (!inCell && sawCell) {
+			return rest
+		} else if inCell {
+			sawCell = true
 		}
+		rest = rest[len(r.s):]
 	}
-	return len(p.data)
+	for !sawCell && data != "" {
+		r := firstRecord(data)
+		if place := r.place(); !place.before(at) {
+			return data
+		}
+		data = data[len(r.s):]
+	}
+	return ""
+}
+
+// from returns the page's runs at or after a place.
+func (p *page) from(at Place) string {
+	if p.last.before(&at) {
+		return ""
+	}
+	return cutAt(p.data, &at, appendCell(make([]byte, 0, 64), at.Cell))
 }
 
 // A runList holds a table's live runs, as a copy-on-write tree of pages.
-type runList struct{ pages *btree.BTreeG[page] }
+type runList struct {
+	pages *btree.BTreeG[page]
+	// The path of the last search. A job's plan, grant and commit all look in one place.
+	hint btree.PathHint
+}
 
 func newRunList() runList {
-	less := func(a, b page) bool { return a.last.Less(b.last) }
-	return runList{btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
+	less := func(a, b page) bool { return a.last.before(&b.last) }
+	return runList{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
 // from yields the runs at or after a place. The Run is reused.
-func (l runList) from(at Place) func(yield func(*Run) bool) {
+func (l *runList) from(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
 		l.pages.Ascend(page{last: at}, func(p page) bool {
 			if first {
-				p.data, first = p.data[p.offset(at):], false
+				p.data, first = p.from(at), false
 			}
 			for run := range eachRun(p.data) {
 				if !yield(run) {
@@ -66,63 +89,82 @@ func (l runList) from(at Place) func(yield func(*Run) bool) {
 	}
 }
 
-// around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
-func (l runList) around(s Span, margin int, buf []Run) []Run {
-	runs := buf[:0]
-	before, after, sawCellStart := 0, 0, false
-	pivot := page{last: s.first()}
-	l.pages.Ascend(pivot, func(p page) bool {
-		prefetch(p.data[:min(len(p.data), maxPageBytes)])
-		var run Run
-		for rest := p.data; rest != ""; {
-			rest = run.cut(rest)
-			switch order := run.Compare(s.Cell); {
-			case order < 0:
-				sawCellStart = true
-				continue
-			case order > 0:
+// A cellScan gathers one cell's runs from pages.
+type cellScan struct {
+	Span
+	key         []byte // The cell, packed.
+	runs        []Run
+	room        int // How many more runs to take after the span.
+	sawPrevious bool
+}
+
+// add takes the cell's runs from a page, and reports whether the next page may have more.
+func (c *cellScan) add(p *page) bool {
+	prefetch(p.data[:min(len(p.data), maxPageBytes)])
+	sawCell := false
+	for rest := p.data; rest != ""; {
+		r := firstRecord(rest)
+		rest = rest[len(r.s):]
+		if !r.skip(c.key) {
+			if sawCell || len(c.runs) > 0 {
 				return false
-			case run.Position < s.First:
-				before++
-			case run.Position > s.Last:
-				if after++; after > margin {
-					return false
-				}
 			}
-			runs = append(runs, run)
+			c.sawPrevious = true
+			continue
 		}
-		return true
-	})
-	if !sawCellStart && before < margin {
-		l.pages.Descend(pivot, func(p page) bool {
+		sawCell = true
+		n := len(c.runs)
+		c.runs = slices.Grow(c.runs, 1)[:n+1]
+		run := &c.runs[n]
+		run.Cell = c.Cell
+		if run.readFromPosition(r); run.Position > c.Last {
+			if c.room--; c.room < 0 {
+				c.runs = c.runs[:n]
+				return false
+			}
+		}
+	}
+	return sawCell
+}
+
+// around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
+// It moves the hint, so it is not for an Image.
+func (l *runList) around(s Span, margin int, buf []Run) []Run {
+	scan := cellScan{Span: s, key: appendCell(make([]byte, 0, 64), s.Cell), runs: buf[:0], room: margin}
+	pivot := page{last: s.first()}
+	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p) }, &l.hint)
+	runs, before := scan.runs, 0
+	for before < len(runs) && runs[before].Position < s.First {
+		before++
+	}
+	if before < margin && (len(runs) == 0 || !scan.sawPrevious) {
+		l.pages.DescendHint(pivot, func(p page) bool {
 			if p.last == pivot.last {
 				return true
 			}
 			if p.last.Cell != s.Cell {
 				return false
 			}
-			had := len(runs)
-			for run := range eachRun(p.data[p.offset(Place{Cell: s.Cell}):]) {
-				runs = append(runs, *run)
-			}
-			// Rotate the page's runs to the front.
-			slices.Reverse(runs[:had])
-			slices.Reverse(runs[had:])
-			slices.Reverse(runs)
-			before += len(runs) - had
-			return before < margin
-		})
+			scan.runs, scan.sawPrevious = runs[len(runs):], false
+			scan.add(&p)
+			runs = slices.Insert(runs, 0, scan.runs...)
+			before += len(scan.runs)
+			return before < margin && !scan.sawPrevious
+		}, &l.hint)
 	}
-	return slices.Delete(runs, 0, max(0, before-margin))
+	if before > margin {
+		runs = runs[:copy(runs, runs[before-margin:])]
+	}
+	return runs
 }
 
 // replace removes the runs in s, and puts packed runs in their stead.
-func (l runList) replace(s Span, packed []byte) {
-	old := make([]page, 0, 4)
-	l.pages.Ascend(page{last: s.first()}, func(p page) bool {
+func (l *runList) replace(s Span, packed string) {
+	old, last := make([]page, 0, 4), s.last()
+	l.pages.AscendHint(page{last: s.first()}, func(p page) bool {
 		old = append(old, p)
-		return p.last.Less(s.last())
-	})
+		return p.last.before(&last)
+	}, &l.hint)
 	if len(old) == 0 {
 		if p, ok := l.pages.Max(); ok {
 			old = append(old, p)
@@ -130,24 +172,24 @@ func (l runList) replace(s Span, packed []byte) {
 	}
 	var head, tail, next string
 	if len(old) > 0 {
-		first, last := old[0], old[len(old)-1]
-		head = first.data[:first.offset(s.first())]
-		tail = last.data[last.offset(Place{s.Cell, s.Last + 1}):]
+		first, last := &old[0], &old[len(old)-1]
+		head = first.data[:len(first.data)-len(first.from(s.first()))]
+		tail = last.from(Place{s.Cell, s.Last + 1})
 		if len(head)+len(packed)+len(tail) < minPageBytes {
-			l.pages.Ascend(page{last: Place{last.last.Cell, last.last.Position + 1}}, func(p page) bool {
+			l.pages.AscendHint(page{last: Place{last.last.Cell, last.last.Position + 1}}, func(p page) bool {
 				old, next = append(old, p), p.data
 				return false
-			})
+			}, &l.hint)
 		}
 	}
-	pages := appendPages(make([]page, 0, 4), head+string(packed)+tail+next)
-	for _, p := range old {
-		if len(pages) == 0 || p.last != pages[len(pages)-1].last {
-			l.pages.Delete(p)
+	pages := appendPages(make([]page, 0, 4), head+packed+tail+next)
+	for i := range old {
+		if len(pages) == 0 || old[i].last != pages[len(pages)-1].last {
+			l.pages.DeleteHint(old[i], &l.hint)
 		}
 	}
 	for _, p := range pages {
-		l.pages.Set(p)
+		l.pages.SetHint(p, &l.hint)
 	}
 }
 

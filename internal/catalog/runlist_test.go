@@ -21,7 +21,7 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 			return appendRun(b, at, origin{1, 1}, []*tampv1.File{{Path: "f", Blob: blob}}, 0)
 		}
 		for step := range 300 {
-			before, old := slices.Clone(want), runList{list.pages.Copy()}
+			before, old := slices.Clone(want), runList{pages: list.pages.Copy()}
 			s := Span{Cell: Cell{fmt.Sprint(r.IntN(2)), int64(r.IntN(1+int(seed%8)) - 2)}, First: last + 1}
 			var packed []byte
 			var added []Place
@@ -44,7 +44,7 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 			for _, at := range added {
 				packed = pack(packed, at)
 			}
-			list.replace(s, packed)
+			list.replace(s, string(packed))
 			want = slices.DeleteFunc(want, func(at Place) bool { return at.Cell == s.Cell && s.Holds(at.Position) })
 			i := slices.IndexFunc(want, s.first().Less)
 			if i < 0 {

@@ -1,7 +1,5 @@
 package catalog
 
-import "github.com/tidwall/btree"
-
 // A Span is the runs of one cell from one position to another, both included.
 type Span struct {
 	Cell
@@ -22,49 +20,40 @@ func (s Span) Holds(position uint64) bool { return s.First <= position && positi
 func (s Span) first() Place { return Place{s.Cell, s.First} }
 func (s Span) last() Place  { return Place{s.Cell, s.Last} }
 
-// Spans is a set of disjoint spans, each with a value. Reserving a job's inputs is one entry,
-// however many they are. The zero Spans is empty.
-type Spans[T any] struct{ tree *btree.BTreeG[spanned[T]] }
-
-type spanned[T any] struct {
-	Span
-	value T
+// Positions is a set of one table's positions. They are dense, and a job's are usually close
+// together, so it is a sparse bitmap that keeps the word last used at hand. The zero value is empty.
+type Positions struct {
+	words       map[uint64]uint64
+	index, word uint64
+	changed     bool
 }
 
-// Add adds a span that overlaps no other.
-func (m *Spans[T]) Add(s Span, value T) {
-	if m.tree == nil {
-		less := func(a, b spanned[T]) bool { return a.last().Less(b.last()) }
-		m.tree = btree.NewBTreeGOptions(less, btree.Options{Degree: 8, NoLocks: true})
+func (s *Positions) turnTo(index uint64) {
+	switch {
+	case !s.changed:
+	case s.word == 0:
+		delete(s.words, s.index)
+	case s.words == nil:
+		s.words = map[uint64]uint64{s.index: s.word}
+	default:
+		s.words[s.index] = s.word
 	}
-	m.tree.Set(spanned[T]{s, value})
+	s.index, s.word, s.changed = index, s.words[index], false
 }
 
-// Remove removes a span that was added.
-func (m *Spans[T]) Remove(s Span) { m.tree.Delete(spanned[T]{Span: s}) }
-
-// Overlapping yields the spans that overlap s, in order.
-func (m *Spans[T]) Overlapping(s Span) func(yield func(Span, T) bool) {
-	return func(yield func(Span, T) bool) {
-		if m.tree != nil {
-			m.tree.Ascend(spanned[T]{Span: s.first().Span()}, func(e spanned[T]) bool {
-				return e.Cell == s.Cell && e.First <= s.Last && yield(e.Span, e.value)
-			})
-		}
+// Has reports whether a position is in the set.
+func (s *Positions) Has(position uint64) bool {
+	if position/64 != s.index {
+		s.turnTo(position / 64)
 	}
+	return s.word>>(position%64)&1 != 0
 }
 
-// Overlaps reports whether any span overlaps s.
-func (m *Spans[T]) Overlaps(s Span) bool {
-	for range m.Overlapping(s) {
-		return true
+// Set puts a position in the set or takes it out, and reports whether that changed the set.
+func (s *Positions) Set(position uint64, in bool) bool {
+	if s.Has(position) == in {
+		return false
 	}
-	return false
-}
-
-// All yields every span, in order.
-func (m *Spans[T]) All(yield func(Span, T) bool) {
-	if m.tree != nil {
-		m.tree.Scan(func(e spanned[T]) bool { return yield(e.Span, e.value) })
-	}
+	s.word, s.changed = s.word^1<<(position%64), true
+	return true
 }

@@ -11,7 +11,8 @@ import (
 // A Table is a named set of files.
 type Table struct {
 	tableState
-	reserved Spans[*Job]
+	reserved Positions
+	jobList  []*Job            // In no order.
 	pins     btree.Set[uint64] // Their counters.
 
 	image     *Image   // Nil if the table has changed since the last was made.
@@ -84,20 +85,20 @@ func (t *tableState) Sequence(producer string) uint64 {
 
 // Mergeable reports whether a run is small enough to be an input, in bytes and in files.
 func (t *tableState) Mergeable(run *Run) bool {
-	p := t.spec.GetPolicy()
-	return run.Bytes < p.GetFullRunBytes() && len(run.record)*int(p.GetFanIn()) <= maxJobPackedBytes
+	p := t.spec.Policy
+	return run.Bytes < p.FullRunBytes && len(run.record)*int(p.FanIn) <= maxJobPackedBytes
 }
 
 // Runs yields every live run, in a listing's order. The Run is reused.
 func (t *tableState) Runs(yield func(*Run) bool) { t.runs.from(firstPlace)(yield) }
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
-func (t *tableState) Around(s Span, margin int, buf []Run) []Run {
+func (t *Table) Around(s Span, margin int, buf []Run) []Run {
 	return t.runs.around(s, margin, buf)
 }
 
-// Reserved returns the spans that jobs hold.
-func (t *Table) Reserved() *Spans[*Job] { return &t.reserved }
+// Reserved reports whether a job holds the run at a position.
+func (t *Table) Reserved(position uint64) bool { return t.reserved.Has(position) }
 
 // Info describes the table.
 func (t *tableState) Info() *tampv1.Table {
@@ -111,10 +112,13 @@ func (t *tableState) Info() *tampv1.Table {
 }
 
 func (t *tableState) pairsIn(runs []Run) (pairs int64) {
-	for i := 1; i < len(runs); i++ {
-		if t.Mergeable(&runs[i-1]) && t.Mergeable(&runs[i]) {
+	previous := false
+	for i := range runs {
+		mergeable := t.Mergeable(&runs[i])
+		if previous && mergeable {
 			pairs++
 		}
+		previous = mergeable
 	}
 	return pairs
 }
@@ -184,16 +188,18 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
 			removed.add(&old[i])
 		}
 	}
-	for run := range eachRun(string(packed)) {
-		total.add(run)
-		runs = append(runs, *run)
+	added := string(packed)
+	for rest := added; rest != ""; {
+		runs = append(runs, Run{})
+		rest = runs[len(runs)-1].cut(rest)
+		total.add(&runs[len(runs)-1])
 	}
 	if n := len(old); n > 0 && old[n-1].Position > s.Last {
 		runs = append(runs, old[n-1])
 	}
 	total = size{total.runs - removed.runs, total.files - removed.files, total.bytes - removed.bytes, total.rows - removed.rows}
 	c.setSize(t, total, t.pairs-t.pairsIn(old)+t.pairsIn(runs))
-	t.runs.replace(s, packed)
+	t.runs.replace(s, added)
 	c.runs = old
 	c.observer.Freed(t, runs)
 }

@@ -28,7 +28,7 @@ type Dispatcher struct {
 	tables  map[uint64]*table
 	formats []*format // By name.
 	turn    int       // Rotates among the formats of a poll.
-	resting *btree.BTreeG[rest]
+	resting *btree.BTreeG[*rest]
 	retries retries
 
 	misses int
@@ -48,17 +48,17 @@ type table struct {
 	format *format
 	queued bool // It is in its format's turns.
 
-	fresh, resting hints
-	lastCell       catalog.Place // Past the cell of the last job. Cells take turns too.
-	retries        []uint64      // Jobs that are due for another attempt.
-	tentative      catalog.Spans[struct{}]
+	fresh     freshHints
+	resting   map[uint64]*rest // By position.
+	retries   []uint64         // Jobs that are due for another attempt.
+	tentative catalog.Positions
 }
 
 // New starts to follow a catalog. It reads every run once.
 func New(c *catalog.Catalog) *Dispatcher {
 	d := &Dispatcher{
 		catalog: c, tables: map[uint64]*table{},
-		resting: btree.NewBTreeGOptions(rest.less, btree.Options{NoLocks: true}),
+		resting: btree.NewBTreeGOptions((*rest).less, btree.Options{NoLocks: true}),
 		retries: newRetries(),
 	}
 	for t := range c.TablesAfter(0) {
@@ -129,7 +129,7 @@ func (d *Dispatcher) next(f *format) (choice, bool) {
 		if job := d.dueRetry(t); job != 0 {
 			return choice{job: job}, true
 		}
-		for h, ok := t.fresh.after(t.lastCell); ok; h, ok = t.fresh.after(t.lastCell) {
+		for h, ok := t.fresh.first(); ok; h, ok = t.fresh.first() {
 			if d.misses >= maxMisses {
 				return choice{}, false
 			}
@@ -175,19 +175,14 @@ func (d *Dispatcher) Plan(claim *wire.Claim) *wire.Grant {
 }
 
 func (t *table) take(c choice, g *wire.Grant) {
-	s := catalog.SpanOf(c.inputs)
-	s.Cell = c.hint.Cell
-	t.tentative.Add(s, struct{}{})
-	t.lastCell = catalog.Place{Cell: s.Cell, Position: ^uint64(0)}
-	if s.Holds(c.hint.Position) {
-		t.removeFresh(c.hint.Span())
+	g.Partition, g.Window, g.Positions = c.hint.Partition, c.hint.Window, make([]uint64, len(c.inputs))
+	for i := range c.inputs {
+		g.Positions[i] = c.inputs[i].Position
+		t.tentative.Set(g.Positions[i], true)
+		t.removeFresh(g.Positions[i])
 	}
 	if c.beyond != nil {
 		t.addFresh(hint{Place: c.beyond.Place, quiet: c.hint.quiet})
-	}
-	g.Partition, g.Window, g.Positions = s.Partition, s.Window, make([]uint64, len(c.inputs))
-	for i := range c.inputs {
-		g.Positions[i] = c.inputs[i].Position
 	}
 }
 
@@ -201,15 +196,13 @@ func (d *Dispatcher) Settle(g *wire.Grant) {
 		}
 		return
 	}
-	positions := g.GetPositions()
-	cell := catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}
-	s := catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
-	t.tentative.Remove(s)
-	for held := range t.Reserved().Overlapping(s) {
-		if held == s {
-			return
-		}
+	positions, failed := g.GetPositions(), false
+	for _, position := range positions {
+		failed = t.tentative.Set(position, false) || failed
 	}
-	d.runs = t.Around(s, 1, d.runs)
-	d.Freed(t.Table, d.runs)
+	if failed {
+		cell := catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}
+		d.runs = t.Around(catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}, 1, d.runs)
+		d.Freed(t.Table, d.runs)
+	}
 }

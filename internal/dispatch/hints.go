@@ -1,9 +1,9 @@
 package dispatch
 
 import (
+	"maps"
+	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 )
@@ -15,102 +15,94 @@ import (
 type hint struct {
 	catalog.Place
 	quiet bool
-	wakes time.Duration // If it rests.
 }
 
-// hints is a set of hints. The zero value is empty.
-type hints struct{ tree *btree.BTreeG[hint] }
-
-func (h *hints) add(x hint) (added bool) {
-	if h.tree == nil {
-		less := func(a, b hint) bool { return a.Less(b.Place) }
-		h.tree = btree.NewBTreeGOptions(less, btree.Options{Degree: 8, NoLocks: true})
-	}
-	_, replaced := h.tree.Set(x)
-	return !replaced
+// freshHints are examined oldest first. Removing one only takes it out of the set, which is all
+// that a follower ever needs to do; the queue drops it later.
+type freshHints struct {
+	set   catalog.Positions
+	size  int
+	queue []hint
 }
 
-func (h *hints) from(at catalog.Place) (first hint, ok bool) {
-	if h.tree != nil {
-		h.tree.Ascend(hint{Place: at}, func(x hint) bool {
-			first, ok = x, true
-			return false
-		})
+func (f *freshHints) first() (hint, bool) {
+	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
+		if f.set.Has(f.queue[0].Position) {
+			return f.queue[0], true
+		}
 	}
-	return first, ok
-}
-
-// after returns the first hint at or after a place, starting again from the beginning if need be.
-func (h *hints) after(at catalog.Place) (hint, bool) {
-	if x, ok := h.from(at); ok || h.tree == nil {
-		return x, ok
-	}
-	return h.tree.Min()
-}
-
-// pop removes the first hint in s.
-func (h *hints) pop(s catalog.Span) (hint, bool) {
-	x, ok := h.from(catalog.Place{Cell: s.Cell, Position: s.First})
-	if !ok || x.Cell != s.Cell || x.Position > s.Last {
-		return hint{}, false
-	}
-	return h.tree.Delete(x)
+	return hint{}, false
 }
 
 func (t *table) addFresh(h hint) {
-	h.Cell = h.Detached()
-	if t.fresh.add(h) {
-		t.format.chances++
+	f := &t.fresh
+	if f.set.Has(h.Position) {
+		return
 	}
+	if len(f.queue) == cap(f.queue) && len(f.queue) > 2*f.size {
+		f.queue = slices.DeleteFunc(f.queue, func(h hint) bool { return !f.set.Has(h.Position) })
+	}
+	h.Cell = h.Detached()
+	f.set.Set(h.Position, true)
+	f.queue = append(f.queue, h)
+	f.size++
+	t.format.chances++
 	t.enqueue()
 }
 
-func (t *table) removeFresh(s catalog.Span) {
-	for {
-		if _, ok := t.fresh.pop(s); !ok {
-			return
-		}
+func (t *table) removeFresh(position uint64) {
+	if t.fresh.set.Set(position, false) {
 		t.format.chances--
-		if s.First == s.Last {
-			return
+		if t.fresh.size--; t.fresh.size == 0 {
+			t.fresh.queue = nil
 		}
 	}
 }
 
-func (d *Dispatcher) removeHints(t *table, s catalog.Span) {
-	t.removeFresh(s)
-	for h, ok := t.resting.pop(s); ok; h, ok = t.resting.pop(s) {
-		d.resting.Delete(rest{h, t})
+func (d *Dispatcher) removeHint(t *table, position uint64) {
+	t.removeFresh(position)
+	if len(t.resting) == 0 {
+		return
+	}
+	if r, ok := t.resting[position]; ok {
+		delete(t.resting, position)
+		d.resting.Delete(r)
 	}
 }
 
-// A rest orders resting hints by when they wake.
+// A rest is a resting hint.
 type rest struct {
-	hint
+	catalog.Place
 	table *table
+	wakes time.Duration
 }
 
-func (a rest) less(b rest) bool {
+func (a *rest) less(b *rest) bool {
 	switch {
 	case a.wakes != b.wakes:
 		return a.wakes < b.wakes
 	case a.table != b.table:
 		return a.table.ID() < b.table.ID()
 	}
-	return a.Less(b.Place)
+	return a.Position < b.Position
 }
 
 // rest leaves one resting hint in a stretch. So each change to the stretch starts its quiet time anew.
-func (d *Dispatcher) rest(t *table, h hint, stretch catalog.Span) {
-	d.removeHints(t, stretch)
-	h.wakes = d.now + time.Duration(t.Spec().GetPolicy().GetQuietMs())*time.Millisecond
-	t.resting.add(h)
-	d.resting.Set(rest{h, t})
+func (d *Dispatcher) rest(t *table, h hint, stretch []catalog.Run) {
+	for i := range stretch {
+		d.removeHint(t, stretch[i].Position)
+	}
+	r := &rest{h.Place, t, d.now + time.Duration(t.Spec().GetPolicy().GetQuietMs())*time.Millisecond}
+	if t.resting == nil {
+		t.resting = map[uint64]*rest{}
+	}
+	t.resting[h.Position] = r
+	d.resting.Set(r)
 }
 
-func (d *Dispatcher) wake(t *table, h hint) {
-	d.removeHints(t, h.Span())
-	t.addFresh(hint{Place: h.Place, quiet: true})
+func (d *Dispatcher) wake(r *rest) {
+	d.removeHint(r.table, r.Position)
+	r.table.addFresh(hint{Place: r.Place, quiet: true})
 }
 
 func (d *Dispatcher) wakeRested() {
@@ -119,8 +111,13 @@ func (d *Dispatcher) wakeRested() {
 		if !ok || r.wakes > d.now {
 			return
 		}
-		d.wake(r.table, r.hint)
+		d.wake(r)
 	}
+}
+
+// free reports whether a run could be an input of a new job.
+func free(t *catalog.Table, run *catalog.Run) bool {
+	return t.Mergeable(run) && !t.Reserved(run.Position)
 }
 
 // Freed implements catalog.Observer.
@@ -130,32 +127,31 @@ func (d *Dispatcher) Freed(of *catalog.Table, around []catalog.Run) {
 	}
 	length := 0
 	for i := range around {
-		// Only the neighbours at the two ends can be reserved.
-		if end := i == 0 || i == len(around)-1; !of.Mergeable(&around[i]) || (end && reserved(of, &around[i])) {
+		if !free(of, &around[i]) {
 			length = 0
 		} else if length++; length == 2 {
 			d.table(of).addFresh(hint{Place: around[i-1].Place})
 		}
 	}
-	if pressed(of) {
-		t := d.table(of)
-		for h, ok := t.resting.after(t.lastCell); ok; h, ok = t.resting.after(t.lastCell) {
-			d.wake(t, h)
+	if !pressed(of) {
+		return
+	}
+	if t := d.table(of); len(t.resting) > 0 {
+		for _, position := range slices.Sorted(maps.Keys(t.resting)) {
+			d.wake(t.resting[position])
 		}
 	}
 }
 
-func reserved(t *catalog.Table, run *catalog.Run) bool { return t.Reserved().Overlaps(run.Span()) }
-
 // Reserved implements catalog.Observer. The job may have taken the hints of what is left on either side.
 func (d *Dispatcher) Reserved(of *catalog.Table, s catalog.Span, around []catalog.Run) {
 	t := d.table(of)
-	d.removeHints(t, s)
-	for _, run := range [...]*catalog.Run{&around[0], &around[len(around)-1]} {
-		if !s.Holds(run.Position) && t.Merging() && t.Mergeable(run) && !reserved(of, run) {
-			if h, ok := t.fresh.from(run.Place); !ok || h.Place != run.Place {
-				t.addFresh(hint{Place: run.Place})
-			}
+	for i := range around {
+		if run := &around[i]; s.Holds(run.Position) {
+			d.removeHint(t, run.Position)
+			t.tentative.Set(run.Position, false)
+		} else if t.Merging() && free(of, run) {
+			t.addFresh(hint{Place: run.Place})
 		}
 	}
 }
@@ -163,11 +159,11 @@ func (d *Dispatcher) Reserved(of *catalog.Table, s catalog.Span, around []catalo
 // TableChanged implements catalog.Observer. It derives the table's hints afresh.
 func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	t := d.table(of)
-	for _, set := range []*hints{&t.fresh, &t.resting} {
-		for h, ok := set.after(t.lastCell); ok; h, ok = set.after(t.lastCell) {
-			d.removeHints(t, h.Span())
-		}
+	for _, r := range t.resting {
+		d.resting.Delete(r)
 	}
+	t.format.chances -= t.fresh.size
+	t.fresh, t.resting = freshHints{}, nil
 	if !t.Merging() {
 		return
 	}
@@ -177,7 +173,7 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 		if run.Cell != previous.Cell {
 			length = 0
 		}
-		if !t.Mergeable(run) || reserved(of, run) {
+		if !free(of, run) {
 			length = 0
 		} else if length++; length == 2 {
 			t.addFresh(hint{Place: previous})

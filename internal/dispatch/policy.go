@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"math"
-	"slices"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 )
@@ -20,12 +19,12 @@ func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
 	d.runs = t.Around(h.Span(), pressureRuns(fanIn), d.runs)
 	stretch := t.freeAround(d.runs, h.Position)
 	if len(stretch) < 2 {
-		t.removeFresh(h.Span())
+		t.removeFresh(h.Position)
 		return choice{}, false
 	}
 	first, n := choose(stretch, fanIn, h.quiet || pressed(t.Table))
 	if n == 0 {
-		d.rest(t, h, catalog.SpanOf(stretch))
+		d.rest(t, h, stretch)
 		return choice{}, false
 	}
 	c := choice{hint: h, inputs: stretch[first : first+n]}
@@ -37,25 +36,12 @@ func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
 
 // freeAround returns the adjacent runs that are mergeable and in no job, around a position.
 func (t *table) freeAround(runs []catalog.Run, position uint64) []catalog.Run {
-	at := slices.IndexFunc(runs, func(run catalog.Run) bool { return run.Position == position })
-	if at < 0 {
-		return nil
+	at := 0
+	for at < len(runs) && runs[at].Position != position {
+		at++
 	}
-	// The free positions lie strictly between the nearest reservations.
-	below, above := uint64(0), ^uint64(0)
-	narrow := func(s catalog.Span) bool {
-		if s.Last < position {
-			below = max(below, s.Last)
-		} else {
-			above = min(above, s.First)
-		}
-		return s.Last < position
-	}
-	all := catalog.SpanOf(runs)
-	t.Reserved().Overlapping(all)(func(s catalog.Span, _ *catalog.Job) bool { return narrow(s) })
-	t.tentative.Overlapping(all)(func(s catalog.Span, _ struct{}) bool { return narrow(s) })
 	free := func(i int) bool {
-		return 0 <= i && i < len(runs) && below < runs[i].Position && runs[i].Position < above && t.Mergeable(&runs[i])
+		return 0 <= i && i < len(runs) && free(t.Table, &runs[i]) && !t.tentative.Has(runs[i].Position)
 	}
 	if !free(at) {
 		return nil
