@@ -18,13 +18,14 @@ const module = "github.com/quarrystone/tamp/"
 // The core is made of step machines, so that a simulation runs the shipped code from a seed.
 // Each package may import those listed for it, and the messages.
 var core = map[string][]string{
-	"internal/catalog":  {},
-	"internal/dispatch": {"internal/catalog"},
-	"internal/batcher":  {"internal/catalog"},
-	"internal/recovery": {},
-	"internal/replica":  {"internal/recovery"},
-	"internal/shard":    {"internal/catalog", "internal/dispatch", "internal/batcher", "internal/replica", "internal/recovery"},
-	"internal/door":     {"internal/catalog"},
+	"internal/catalog":   {},
+	"internal/dispatch":  {"internal/catalog"},
+	"internal/batcher":   {"internal/catalog"},
+	"internal/histogram": {},
+	"internal/recovery":  {},
+	"internal/replica":   {"internal/recovery"},
+	"internal/shard":     {"internal/catalog", "internal/dispatch", "internal/batcher", "internal/replica", "internal/recovery", "internal/histogram"},
+	"internal/door":      {"internal/catalog", "internal/histogram"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire"}

@@ -95,6 +95,12 @@ func (c *Client) Status(ctx context.Context) (*tampv1.NodeStatus, error) {
 	return unary(ctx, c, tampv1.TampClient.Status, &tampv1.StatusRequest{})
 }
 
+// Overview returns the whole cluster as the node at an address sees it. If a table is named, it says why that is or is not merging.
+// It needs no quorum.
+func (c *Client) Overview(ctx context.Context, address, table string) (*tampv1.ClusterStatus, error) {
+	return direct(ctx, c, address, tampv1.TampClient.Overview, &tampv1.OverviewRequest{Table: table})
+}
+
 // NodeStatus asks one node for its view, once. The address need not be among the client's.
 func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
 	return direct(ctx, c, address, tampv1.TampClient.Status, &tampv1.StatusRequest{})
@@ -107,7 +113,7 @@ func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStat
 }
 
 // direct makes one try on one node.
-func direct[Request any](ctx context.Context, c *Client, address string, method unaryMethod[Request, tampv1.NodeStatus], request *Request) (*tampv1.NodeStatus, error) {
+func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node
 	if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.address == address }); i >= 0 {
 		n = c.nodes[i]

@@ -75,13 +75,13 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	w.Logger = cmp.Or(w.Logger, slog.Default())
 	poll := &tampv1.PollRequest{
 		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
-		WaitMs: uint64(pollWait.Milliseconds()),
+		WaitMs: uint64(pollWait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
 	}
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var serving sync.WaitGroup
-	slots := make([]*client.Slot, cmp.Or(w.Slots, runtime.GOMAXPROCS(0)))
+	slots := make([]*client.Slot, poll.GetSlots())
 	for i := range slots {
 		slots[i] = c.NewSlot(poll, w.judged)
 		serving.Go(func() { stop(w.serve(running, slots[i])) })

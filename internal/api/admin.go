@@ -78,11 +78,6 @@ func (s *Service) Override(ctx context.Context, _ *tampv1.OverrideRequest) (*tam
 	return s.node.Status(), nil
 }
 
-// Status implements tampv1.TampServer.
-func (s *Service) Status(context.Context, *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
-	return s.node.Status(), nil
-}
-
 // LogCollected logs the collector's reports on one shard. No client can make this call.
 func (s *Service) LogCollected(ctx context.Context, shard uint32, reports []*wire.Collected) error {
 	calls := make([]door.Call, len(reports))

@@ -91,7 +91,7 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 		local: func(shard uint32) (err error) {
 			part := &tampv1.ListJobsResponse{}
 			describe := func(c *catalog.Catalog, t *catalog.Table) {
-				part.Jobs, part.More = c.Jobs(t, req.Failing, list.limit-len(list.Jobs))
+				part.Jobs, part.More = c.Jobs(t, req, list.limit-len(list.Jobs))
 			}
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)

@@ -51,19 +51,22 @@ type Catalog struct {
 	verdicts verdictMemory
 
 	// The rest is derived.
-	gauges     gauges
-	formats    map[string]int // How many tables have each.
-	dueGarbage *btree.BTreeG[garbageHead]
-	lastDueMs  int64
-	holding    btree.Map[uint64, *Table] // Tables with held garbage.
-	suspects   btree.Set[uint64]
-	images     btree.Map[uint64, *Image] // Of the tables that are not in stale.
-	stale      []*Table
-	entries    uint64 // Applied by this process.
-	followed   followed
-	observer   Observer
-	runs       []Run  // Scratch.
-	buf        []byte // Scratch.
+	gauges      gauges
+	formats     map[string]int // How many tables have each.
+	dueGarbage  *btree.BTreeG[garbageHead]
+	lastDueMs   int64
+	holding     btree.Map[uint64, *Table] // Tables with held garbage.
+	suspects    btree.Set[uint64]
+	ranking     ranking
+	troubled    btree.Map[uint64, *Job] // Jobs that have failed.
+	failingJobs int64
+	images      btree.Map[uint64, *Image] // Of the tables that are not in stale.
+	stale       []*Table
+	entries     uint64 // Applied by this process.
+	followed    followed
+	observer    Observer
+	runs        []Run  // Scratch.
+	buf         []byte // Scratch.
 }
 
 type gauges struct {
@@ -193,7 +196,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()
-	s.QuarantinedRuns = uint64(c.gauges.quarantined)
+	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined), uint64(c.failingJobs)
 	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
 	s.ExpiredLeases = c.totals.GetExpiredLeases()
 	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()

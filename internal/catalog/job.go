@@ -135,6 +135,9 @@ func (c *Catalog) countJob(j *Job, n int64) {
 	c.touch(j.Table)
 	j.Table.jobs += n
 	c.gauges.jobs += n
+	if j.Trouble != nil {
+		c.countTroubled(j, n)
+	}
 	if j.Trouble.GetQuarantined() {
 		j.Table.quarantined += n
 		c.gauges.quarantined += n
@@ -243,27 +246,6 @@ func (c *Catalog) allJobs() []*Job {
 	}
 	slices.SortFunc(jobs, byJobID)
 	return jobs
-}
-
-// Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
-// It also reports whether there are more.
-func (c *Catalog) Jobs(t *Table, failing bool, limit int) (statuses []*tampv1.JobStatus, more bool) {
-	var jobs []*Job
-	if t == nil {
-		jobs = c.allJobs()
-	} else {
-		jobs = jobsOf(t)
-	}
-	for _, j := range jobs {
-		if failing && j.Trouble.GetFailures()+j.Trouble.GetOutages() == 0 {
-			continue
-		}
-		if len(statuses) == limit {
-			return statuses, true
-		}
-		statuses = append(statuses, j.status())
-	}
-	return statuses, false
 }
 
 func (j *Job) status() *tampv1.JobStatus {

@@ -56,7 +56,7 @@ func TestScripts(t *testing.T) {
 			case "orphans":
 				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
 			case "jobs":
-				jobs, _ := c.Jobs(nil, false, 10)
+				jobs, _ := c.Jobs(nil, nil, 10)
 				for _, j := range jobs {
 					fmt.Fprintf(&out, "job %d: %v, %d inputs, %d failures %q %s\n", j.GetJob().GetId(), j.GetState(),
 						len(j.GetJob().GetInputs()), j.GetFailures(), j.GetLastFailure(), j.GetBadPath())

@@ -12,8 +12,10 @@ import (
 type Table struct {
 	tableState
 	reserved Positions
-	jobList  []*Job            // In no order.
-	pins     btree.Set[uint64] // Their counters.
+	jobList  []*Job                   // In no order.
+	pins     btree.Set[uint64]        // Their counters.
+	troubled *btree.Map[uint64, *Job] // Nil until a job goes wrong.
+	rank     rank
 
 	image     *Image   // Nil if the table has changed since the last was made.
 	stale     bool     // It is in the catalog's stale list.
@@ -169,6 +171,7 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 	c.gauges.files += int64(s.files - t.size.files)
 	c.gauges.pairs += pairs - t.pairs
 	t.size, t.pairs = s, pairs
+	c.ranking.update(t)
 }
 
 // replaceRuns is the one way in which live runs change: those in s go, and packed ones come.

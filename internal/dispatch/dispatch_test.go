@@ -188,7 +188,7 @@ func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
 		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
 	}
 	jobs := r.drain()
-	left, _ := r.catalog.Jobs(nil, true, 10)
+	left, _ := r.catalog.Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
 	if jobs != 1 || len(left) != 1 || left[0].GetBadPath() != bad || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
 		t.Fatalf("%d jobs ran, and left %v", jobs, left)
 	}
@@ -227,7 +227,7 @@ func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 			}
 		}
 	}
-	left, _ := r.catalog.Jobs(nil, false, 10)
+	left, _ := r.catalog.Jobs(nil, nil, 10)
 	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs("t") != 4 {
 		t.Fatalf("%d failures left %d runs and %v", failures, r.runs("t"), left)
 	}

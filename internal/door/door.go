@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/histogram"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -35,6 +36,10 @@ type Door struct {
 	polling  list.List // The sessions that have polls, the most recently heard first.
 	waiting  int
 	answered []*Session
+
+	workers     map[string]*worker
+	forgotAt    time.Duration
+	commitTimes histogram.Durations
 }
 
 // A Session is one client's stream of calls.
@@ -50,11 +55,12 @@ type Session struct {
 	polls   []*waiter // With finished ones, until the next sweep.
 	idle    []*slots
 	polling *list.Element
+	worker  *worker // Of the latest poll.
 }
 
 // New returns a door. Its boot number must be random and not 0.
 func New(boot uint64, shards uint32, env Env) *Door {
-	d := &Door{boot: boot, env: env}
+	d := &Door{boot: boot, env: env, workers: map[string]*worker{}}
 	for shard := range shards {
 		d.links = append(d.links, &link{shard: shard})
 	}
@@ -89,6 +95,7 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		return
 	}
 	d.now, s.heardAt = now, now
+	d.hear(s)
 	if len(calls) == 0 {
 		d.flag(s)
 	}
@@ -100,7 +107,7 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		case call.Command.GetDecline() != nil:
 			d.decline(s, call)
 		default:
-			d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID})
+			d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: now})
 		}
 	}
 	if s.polling != nil {
@@ -116,6 +123,7 @@ func (d *Door) Tick(now time.Duration) {
 	}
 	d.sweptAt = now
 	d.expirePolls()
+	d.forgetWorkers()
 	for _, l := range d.links {
 		d.sweep(l)
 	}

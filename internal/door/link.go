@@ -52,6 +52,7 @@ type op struct {
 	queued   bool // It is in unsent.
 	answered bool
 	sentAt   time.Duration
+	askedAt  time.Duration
 }
 
 func (l *link) add(o *op) {
@@ -122,6 +123,9 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 		return
 	}
 	l.remove(o)
+	if o.command.GetCommit() != nil {
+		d.commitTimes.Add(d.now - o.askedAt)
+	}
 	if o.others != nil {
 		if *o.others--; *o.others > 0 {
 			return

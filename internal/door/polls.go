@@ -19,6 +19,7 @@ const (
 // A waiter is a parked poll: a list entry, with no thread and no timer.
 type waiter struct {
 	session  *Session
+	worker   *worker
 	call     uint64
 	command  *wire.Command
 	slots    *slots
@@ -47,6 +48,7 @@ func (d *Door) park(s *Session, call Call) {
 		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats})
 	}
 	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
+	w.worker = d.workerOf(s, claim.GetPoll())
 	w.slots.waiters = append(w.slots.waiters, w)
 	s.polls = append(s.polls, w)
 	d.waiting++
@@ -67,6 +69,10 @@ func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 	if !w.done {
 		w.done, w.granted = true, outcome.GetLease().GetToken()
 		d.waiting--
+		w.worker.idle--
+		if w.granted != nil {
+			w.worker.jobs++
+		}
 		d.answer(w.session, w.call, outcome)
 	}
 }

@@ -25,3 +25,4 @@ http:
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
     - {selector: tamp.v1.Tamp.Override, post: /v1/override}
     - {selector: tamp.v1.Tamp.Status, get: /v1/status}
+    - {selector: tamp.v1.Tamp.Overview, get: /v1/overview}

@@ -89,6 +89,7 @@ func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 		case <-h.node.ctx.Done():
 			return
 		case w := <-h.writes:
+			h.writingSince.Store(int64(h.node.now()))
 			if err := log.Write(w); err != nil {
 				h.node.fail(h.node.diskFault("write its log", err))
 				return
@@ -99,6 +100,7 @@ func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 					return
 				}
 			}
+			h.writingSince.Store(0)
 			h.noteState(w.State)
 			h.mailbox.post(written)
 		}

@@ -18,6 +18,7 @@ type doorHost struct {
 	// Published at each tick.
 	ready             atomic.Bool
 	sessions, waiting atomic.Uint64
+	tickedAt          atomic.Int64
 }
 
 func newDoorHost(m *member) *doorHost {
@@ -28,6 +29,7 @@ func newDoorHost(m *member) *doorHost {
 
 func (h *doorHost) tick(now time.Duration) {
 	h.door.Tick(now)
+	h.tickedAt.Store(int64(now))
 	h.ready.Store(h.door.Ready(now))
 	h.sessions.Store(uint64(h.door.Sessions()))
 	h.waiting.Store(uint64(h.door.Waiting()))

@@ -155,6 +155,7 @@ func (n *Node) start(identity *wire.Identity) {
 		Genesis: genesis, ID: m.id, Addresses: n.cfg.PeerAddresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
 	})
 	m.door = newDoorHost(m)
+	m.door.tickedAt.Store(int64(n.now()))
 	for _, id := range shardsOf(genesis, m.id) {
 		m.shards[id] = newShardHost(n, m, id)
 		m.hosted = append(m.hosted, m.shards[id])

@@ -41,10 +41,14 @@ type shardHost struct {
 	// founded is true once this replica has taken part in its group.
 	founded atomic.Bool
 	view    atomic.Pointer[view]
+	detail  atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
+	// writingSince is the node's time when the write under way began, or 0.
+	writingSince atomic.Int64
 
 	// Only the shard's goroutine uses these.
 	shard    *shard.Shard
 	narrator narrator
+	rates    rates
 }
 
 func newShardHost(n *Node, m *member, id uint32) *shardHost {
@@ -90,7 +94,7 @@ func (h *shardHost) run() {
 
 func (h *shardHost) tick(now time.Duration) {
 	h.shard.Tick(now)
-	h.publish()
+	h.publish(now)
 	h.narrator.observe(now, h.shard.Replica().Status())
 }
 

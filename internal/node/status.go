@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,10 +25,13 @@ const (
 type view struct {
 	status   *tampv1.ShardStatus
 	settings *tampv1.Settings // Nil while the shard loads.
+	at       time.Duration
 }
 
-func (h *shardHost) publish() {
-	h.view.Store(&view{status: h.shard.Status(), settings: h.shard.Catalog().Settings()})
+func (h *shardHost) publish(now time.Duration) {
+	status := h.shard.Status()
+	h.rates.measure(now, status)
+	h.view.Store(&view{status: status, settings: h.shard.Catalog().Settings(), at: now})
 }
 
 // Hosts reports whether this node holds a replica of a shard.
@@ -46,6 +51,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status := &tampv1.NodeStatus{
 		SyncMarker:    n.markers != nil,
 		Build:         n.cfg.Build,
+		Unfit:         n.Unfit(),
 		Threads:       readMetric(threadsMetric),
 		LiveHeapBytes: readMetric(liveHeapMetric),
 	}
@@ -60,10 +66,12 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	defer cancel()
 	for _, h := range m.hosted {
 		if h.isLoaded() {
-			_ = h.call(ctx, func(time.Duration) { h.publish() }) // The last view serves if this fails.
+			_ = h.call(ctx, h.publish) // The last view serves if this fails.
 		}
 		v := h.view.Load()
-		status.Shards = append(status.Shards, v.status)
+		shard := proto.CloneOf(v.status)
+		shard.DiskWaitMs, shard.AgeMs = uint64(h.diskWait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
+		status.Shards = append(status.Shards, shard)
 		if status.Settings == nil {
 			status.Settings = v.settings
 		}

@@ -37,8 +37,11 @@ type election struct {
 }
 
 // pace measures how far a member's disk is behind the group: at tick since, it still lacked the
-// commit index of that time, goal.
-type pace struct{ goal, since uint64 }
+// commit index of that time, goal. It is prompt if it reached the goal before that one in good time.
+type pace struct {
+	goal, since uint64
+	prompt      bool
+}
 
 func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
 
@@ -120,7 +123,7 @@ func (r *Replica) tickLeader() {
 			current = &p.pace
 		}
 		if progress.Match >= current.goal {
-			*current = pace{goal: r.log.commit, since: r.ticks}
+			*current = pace{goal: r.log.commit, since: r.ticks, prompt: current.goal > 0 && r.ticks-current.since < handOverTicks}
 		}
 	})
 	if behind := r.ticks - r.election.pace.since; behind > 0 && behind%handOverTicks == 0 {
@@ -166,4 +169,15 @@ func (r *Replica) TransferLeadership(to uint64) {
 		r.raft.TransferLeader(best)
 		r.drain()
 	}
+}
+
+// KeepingUp returns the followers that have lately replied to this leader, and had what was committed.
+// It allows them a slow sync or two, which a handover does not.
+func (r *Replica) KeepingUp() (members []uint64) {
+	for _, p := range r.peers {
+		if r.leads() && r.ticks-p.heardAt < resignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
+			members = append(members, p.id)
+		}
+	}
+	return members
 }

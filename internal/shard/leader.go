@@ -191,6 +191,9 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 func (l *leader) applyNext() {
 	p := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
+	if n := len(p.requests); n > 0 {
+		l.batches.Add(n)
+	}
 	for i, outcome := range l.apply(p.entry) {
 		l.answer(p.requests[i], outcome)
 	}

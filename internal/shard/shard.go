@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/dispatch"
+	"github.com/quarrystone/tamp/internal/histogram"
 	"github.com/quarrystone/tamp/internal/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -41,6 +42,8 @@ type Shard struct {
 	leader *leader // Nil unless this replica leads.
 
 	appliedEntries, appliedCommands, throttledCalls uint64
+	batches                                         histogram.Sizes
+	startDelays                                     histogram.Durations
 }
 
 // state is what a snapshot replaces.
@@ -135,6 +138,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	s.catalog.Describe(status)
 	if s.leader != nil {
 		status.Throttled = s.dispatcher.ThrottleIngests(s.leader.backlog())
+		status.KeepingUp = s.replica.KeepingUp()
 	}
 	return status
 }

@@ -88,7 +88,7 @@ func (w *world) pausedByOverride() *tampv1.TableSpec {
 func (o *operator) cancel(spec *tampv1.TableSpec) {
 	request := &tampv1.CancelJobRequest{Table: spec.GetName()}
 	if c := o.peek(spec); c != nil {
-		if jobs, _ := c.Jobs(c.Table(spec.GetName()), false, 10); len(jobs) > 0 {
+		if jobs, _ := c.Jobs(c.Table(spec.GetName()), nil, 10); len(jobs) > 0 {
 			request.Job = pick(o.world, jobs...).GetJob().GetId()
 		}
 	}

@@ -76,6 +76,87 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+// From the weightiest.
+type FindingKind int32
+
+const (
+	FindingKind_FINDING_KIND_UNSPECIFIED   FindingKind = 0
+	FindingKind_FINDING_KIND_NO_LEADER     FindingKind = 1
+	FindingKind_FINDING_KIND_PAUSED        FindingKind = 2
+	FindingKind_FINDING_KIND_THROTTLED     FindingKind = 3
+	FindingKind_FINDING_KIND_BUILD_BLOCKED FindingKind = 4
+	FindingKind_FINDING_KIND_NO_WORKER     FindingKind = 5
+	FindingKind_FINDING_KIND_QUARANTINED   FindingKind = 6
+	// Jobs have failed, and are being retried.
+	FindingKind_FINDING_KIND_FAILING FindingKind = 7
+	// A job could start now, and waits for a slot.
+	FindingKind_FINDING_KIND_READY   FindingKind = 8
+	FindingKind_FINDING_KIND_MERGING FindingKind = 9
+	// Too few runs, or dissimilar ones, wait out the quiet time.
+	FindingKind_FINDING_KIND_RESTING FindingKind = 10
+	// Every run is alone in its cell, or full, or between full ones.
+	FindingKind_FINDING_KIND_NOTHING_TO_MERGE FindingKind = 11
+)
+
+// Enum value maps for FindingKind.
+var (
+	FindingKind_name = map[int32]string{
+		0:  "FINDING_KIND_UNSPECIFIED",
+		1:  "FINDING_KIND_NO_LEADER",
+		2:  "FINDING_KIND_PAUSED",
+		3:  "FINDING_KIND_THROTTLED",
+		4:  "FINDING_KIND_BUILD_BLOCKED",
+		5:  "FINDING_KIND_NO_WORKER",
+		6:  "FINDING_KIND_QUARANTINED",
+		7:  "FINDING_KIND_FAILING",
+		8:  "FINDING_KIND_READY",
+		9:  "FINDING_KIND_MERGING",
+		10: "FINDING_KIND_RESTING",
+		11: "FINDING_KIND_NOTHING_TO_MERGE",
+	}
+	FindingKind_value = map[string]int32{
+		"FINDING_KIND_UNSPECIFIED":      0,
+		"FINDING_KIND_NO_LEADER":        1,
+		"FINDING_KIND_PAUSED":           2,
+		"FINDING_KIND_THROTTLED":        3,
+		"FINDING_KIND_BUILD_BLOCKED":    4,
+		"FINDING_KIND_NO_WORKER":        5,
+		"FINDING_KIND_QUARANTINED":      6,
+		"FINDING_KIND_FAILING":          7,
+		"FINDING_KIND_READY":            8,
+		"FINDING_KIND_MERGING":          9,
+		"FINDING_KIND_RESTING":          10,
+		"FINDING_KIND_NOTHING_TO_MERGE": 11,
+	}
+)
+
+func (x FindingKind) Enum() *FindingKind {
+	p := new(FindingKind)
+	*p = x
+	return p
+}
+
+func (x FindingKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FindingKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_tamp_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (FindingKind) Type() protoreflect.EnumType {
+	return &file_proto_tamp_v1_cluster_proto_enumTypes[1]
+}
+
+func (x FindingKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FindingKind.Descriptor instead.
+func (FindingKind) EnumDescriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 // Where the files are. Credentials are never stored in the cluster.
 type Store struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,7 +503,19 @@ type ShardStatus struct {
 	TimeMs          uint64 `protobuf:"varint,27,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Incarnation     uint32 `protobuf:"fixed32,28,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// What a recovering replica is doing, for the operator.
-	Recovery      string `protobuf:"bytes,29,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery string `protobuf:"bytes,29,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
+	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
+	// Over the last 10 s.
+	JobsPerSecond float64 `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
+	// How fast the backlog fell over the last 10 s. Negative if it grew.
+	DrainPerSecond float64 `protobuf:"fixed64,32,opt,name=drain_per_second,json=drainPerSecond,proto3" json:"drain_per_second,omitempty"`
+	// The followers that keep up, and so could take over. Only the leader knows.
+	KeepingUp []uint64 `protobuf:"varint,33,rep,packed,name=keeping_up,json=keepingUp,proto3" json:"keeping_up,omitempty"`
+	// The age of the write to disk that is under way.
+	DiskWaitMs uint64 `protobuf:"varint,34,opt,name=disk_wait_ms,json=diskWaitMs,proto3" json:"disk_wait_ms,omitempty"`
+	// The age of the rest of this status. It grows only if the shard's loop is stuck.
+	AgeMs         uint64 `protobuf:"varint,35,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +753,48 @@ func (x *ShardStatus) GetRecovery() string {
 	return ""
 }
 
+func (x *ShardStatus) GetFailingJobs() uint64 {
+	if x != nil {
+		return x.FailingJobs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetJobsPerSecond() float64 {
+	if x != nil {
+		return x.JobsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetDrainPerSecond() float64 {
+	if x != nil {
+		return x.DrainPerSecond
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetKeepingUp() []uint64 {
+	if x != nil {
+		return x.KeepingUp
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetDiskWaitMs() uint64 {
+	if x != nil {
+		return x.DiskWaitMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // The answering node's view. It needs no quorum.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -683,6 +818,10 @@ type NodeStatus struct {
 	PeakRssBytes uint64  `protobuf:"varint,12,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
 	// Heap in use after the last garbage collection.
 	LiveHeapBytes uint64 `protobuf:"varint,13,opt,name=live_heap_bytes,json=liveHeapBytes,proto3" json:"live_heap_bytes,omitempty"`
+	// Why this node should get no traffic, for the operator. Empty if it is fit.
+	Unfit string `protobuf:"bytes,14,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// Set if asked for.
+	Detail        *NodeDetail `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,11 +947,630 @@ func (x *NodeStatus) GetLiveHeapBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDetail() *NodeDetail {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+// The part of a node's status that is larger.
+type NodeDetail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those heard at this node's door in the last 30 s, by name.
+	Workers []*Worker `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	// In the shards that this node leads.
+	WorstTables []*Table `protobuf:"bytes,2,rep,name=worst_tables,json=worstTables,proto3" json:"worst_tables,omitempty"`
+	// The histograms count since this process started.
+	// From a result's arrival at this node's door until its verdict, failovers included.
+	CommitSeconds *Histogram `protobuf:"bytes,3,opt,name=commit_seconds,json=commitSeconds,proto3" json:"commit_seconds,omitempty"`
+	// From the change that made a job possible until its first grant, while this node led.
+	StartDelaySeconds *Histogram `protobuf:"bytes,4,opt,name=start_delay_seconds,json=startDelaySeconds,proto3" json:"start_delay_seconds,omitempty"`
+	// Commands in each log entry, while this node led.
+	BatchCommands *Histogram `protobuf:"bytes,5,opt,name=batch_commands,json=batchCommands,proto3" json:"batch_commands,omitempty"`
+	// Set if a table was named, and this node leads its shard.
+	Diagnosis     *Diagnosis `protobuf:"bytes,6,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeDetail) Reset() {
+	*x = NodeDetail{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeDetail) ProtoMessage() {}
+
+func (x *NodeDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
+func (*NodeDetail) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeDetail) GetWorkers() []*Worker {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetWorstTables() []*Table {
+	if x != nil {
+		return x.WorstTables
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetCommitSeconds() *Histogram {
+	if x != nil {
+		return x.CommitSeconds
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetStartDelaySeconds() *Histogram {
+	if x != nil {
+		return x.StartDelaySeconds
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetBatchCommands() *Histogram {
+	if x != nil {
+		return x.BatchCommands
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetDiagnosis() *Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
+}
+
+type Histogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rising, and the same on every node.
+	Bounds []float64 `protobuf:"fixed64,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	// counts[i] is of the values above bounds[i-1] and up to bounds[i]. The last is of those above every bound.
+	Counts        []uint64 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Sum           float64  `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histogram) Reset() {
+	*x = Histogram{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histogram) ProtoMessage() {}
+
+func (x *Histogram) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
+func (*Histogram) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Histogram) GetBounds() []float64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Histogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Histogram) GetSum() float64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// A worker process, as a door has seen it.
+type Worker struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Build   string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	Formats []string               `protobuf:"bytes,3,rep,name=formats,proto3" json:"formats,omitempty"`
+	// As it declares, or else the most polls that it has had waiting.
+	Slots     uint32 `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	IdleSlots uint32 `protobuf:"varint,5,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
+	// The member that it talks to.
+	Door     string `protobuf:"bytes,6,opt,name=door,proto3" json:"door,omitempty"`
+	SilentMs uint64 `protobuf:"varint,7,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// Jobs granted to it through this door.
+	Jobs uint64 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// Its build is blocked, so it gets no jobs.
+	Blocked       bool `protobuf:"varint,9,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Worker) Reset() {
+	*x = Worker{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Worker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Worker) ProtoMessage() {}
+
+func (x *Worker) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Worker.ProtoReflect.Descriptor instead.
+func (*Worker) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Worker) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Worker) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Worker) GetFormats() []string {
+	if x != nil {
+		return x.Formats
+	}
+	return nil
+}
+
+func (x *Worker) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Worker) GetIdleSlots() uint32 {
+	if x != nil {
+		return x.IdleSlots
+	}
+	return 0
+}
+
+func (x *Worker) GetDoor() string {
+	if x != nil {
+		return x.Door
+	}
+	return ""
+}
+
+func (x *Worker) GetSilentMs() uint64 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *Worker) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *Worker) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+// Whether a table is merging, and if not, why not.
+type Diagnosis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if its shard has no leader.
+	Table *Table `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// At least one, the weightiest first.
+	Findings      []*Finding `protobuf:"bytes,2,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Diagnosis) Reset() {
+	*x = Diagnosis{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Diagnosis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Diagnosis) ProtoMessage() {}
+
+func (x *Diagnosis) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
+func (*Diagnosis) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Diagnosis) GetTable() *Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  FindingKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.v1.FindingKind" json:"kind,omitempty"`
+	// The state, its cause and the next step. It may quote users' text.
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Finding) GetKind() FindingKind {
+	if x != nil {
+		return x.Kind
+	}
+	return FindingKind_FINDING_KIND_UNSPECIFIED
+}
+
+func (x *Finding) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+// The whole cluster, as one node has just gathered it.
+type ClusterStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The member that gathered it.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// True if some member is ready to serve.
+	Ready   bool            `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Members []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Each as its leader has it, or else its most advanced replica. A shard with no replica up is left out.
+	Shards []*ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The sum of their counts and rates.
+	Totals *ShardStatus `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"`
+	// The first 1,000, by name.
+	Workers []*Worker `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
+	// These three count every worker seen. Blocked ones have no slots.
+	WorkerCount uint64 `protobuf:"varint,8,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	Slots       uint64 `protobuf:"varint,9,opt,name=slots,proto3" json:"slots,omitempty"`
+	IdleSlots   uint64 `protobuf:"varint,10,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
+	// Up to 20, the largest backlog first. Among very many with backlogs within a factor of two, any of them.
+	WorstTables []*Table `protobuf:"bytes,11,rep,name=worst_tables,json=worstTables,proto3" json:"worst_tables,omitempty"`
+	// For the operator.
+	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Set if a table was named.
+	Diagnosis     *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClusterStatus) GetGenesis() *Genesis {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetTotals() *ShardStatus {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetWorkers() []*Worker {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetWorkerCount() uint64 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSlots() uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIdleSlots() uint64 {
+	if x != nil {
+		return x.IdleSlots
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetWorstTables() []*Table {
+	if x != nil {
+		return x.WorstTables
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
+}
+
+type MemberStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Where it is now.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Why there is no status.
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Without its genesis. Of its detail, only the histograms are kept.
+	Status *NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	// Why it must not be stopped now. Empty if it may be.
+	StopRisk      string `protobuf:"bytes,5,opt,name=stop_risk,json=stopRisk,proto3" json:"stop_risk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MemberStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetStatus() *NodeStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetStopRisk() string {
+	if x != nil {
+		return x.StopRisk
+	}
+	return ""
+}
+
 var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\"S\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"S\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -837,7 +1595,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tamp.v1.MemberR\amembers\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
-	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\xcc\a\n" +
+	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\x99\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -871,7 +1629,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\tsnapshots\x18\x1a \x01(\x04R\tsnapshots\x12\x17\n" +
 	"\atime_ms\x18\x1b \x01(\x04R\x06timeMs\x12 \n" +
 	"\vincarnation\x18\x1c \x01(\aR\vincarnation\x12\x1a\n" +
-	"\brecovery\x18\x1d \x01(\tR\brecovery\"\xbc\x03\n" +
+	"\brecovery\x18\x1d \x01(\tR\brecovery\x12!\n" +
+	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
+	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
+	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
+	"\n" +
+	"keeping_up\x18! \x03(\x04R\tkeepingUp\x12 \n" +
+	"\fdisk_wait_ms\x18\" \x01(\x04R\n" +
+	"diskWaitMs\x12\x15\n" +
+	"\x06age_ms\x18# \x01(\x04R\x05ageMs\"\xff\x03\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -889,13 +1655,80 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\v \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +
 	"\x0epeak_rss_bytes\x18\f \x01(\x04R\fpeakRssBytes\x12&\n" +
-	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes*\x9e\x01\n" +
+	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes\x12\x14\n" +
+	"\x05unfit\x18\x0e \x01(\tR\x05unfit\x12+\n" +
+	"\x06detail\x18\x0f \x01(\v2\x13.tamp.v1.NodeDetailR\x06detail\"\xd6\x02\n" +
+	"\n" +
+	"NodeDetail\x12)\n" +
+	"\aworkers\x18\x01 \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x121\n" +
+	"\fworst_tables\x18\x02 \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x129\n" +
+	"\x0ecommit_seconds\x18\x03 \x01(\v2\x12.tamp.v1.HistogramR\rcommitSeconds\x12B\n" +
+	"\x13start_delay_seconds\x18\x04 \x01(\v2\x12.tamp.v1.HistogramR\x11startDelaySeconds\x129\n" +
+	"\x0ebatch_commands\x18\x05 \x01(\v2\x12.tamp.v1.HistogramR\rbatchCommands\x120\n" +
+	"\tdiagnosis\x18\x06 \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"M\n" +
+	"\tHistogram\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x01R\x03sum\"\xe0\x01\n" +
+	"\x06Worker\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
+	"\aformats\x18\x03 \x03(\tR\aformats\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\rR\x05slots\x12\x1d\n" +
+	"\n" +
+	"idle_slots\x18\x05 \x01(\rR\tidleSlots\x12\x12\n" +
+	"\x04door\x18\x06 \x01(\tR\x04door\x12\x1b\n" +
+	"\tsilent_ms\x18\a \x01(\x04R\bsilentMs\x12\x12\n" +
+	"\x04jobs\x18\b \x01(\x04R\x04jobs\x12\x18\n" +
+	"\ablocked\x18\t \x01(\bR\ablocked\"_\n" +
+	"\tDiagnosis\x12$\n" +
+	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12,\n" +
+	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
+	"\aFinding\x12(\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xf2\x03\n" +
+	"\rClusterStatus\x12*\n" +
+	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12/\n" +
+	"\amembers\x18\x04 \x03(\v2\x15.tamp.v1.MemberStatusR\amembers\x12,\n" +
+	"\x06shards\x18\x05 \x03(\v2\x14.tamp.v1.ShardStatusR\x06shards\x12,\n" +
+	"\x06totals\x18\x06 \x01(\v2\x14.tamp.v1.ShardStatusR\x06totals\x12)\n" +
+	"\aworkers\x18\a \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x12!\n" +
+	"\fworker_count\x18\b \x01(\x04R\vworkerCount\x12\x14\n" +
+	"\x05slots\x18\t \x01(\x04R\x05slots\x12\x1d\n" +
+	"\n" +
+	"idle_slots\x18\n" +
+	" \x01(\x04R\tidleSlots\x121\n" +
+	"\fworst_tables\x18\v \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x12\x1a\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\x120\n" +
+	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\x9c\x01\n" +
+	"\fMemberStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12+\n" +
+	"\x06status\x18\x04 \x01(\v2\x13.tamp.v1.NodeStatusR\x06status\x12\x1b\n" +
+	"\tstop_risk\x18\x05 \x01(\tR\bstopRisk*\x9e\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1a\n" +
 	"\x16REPLICA_STATE_FOLLOWER\x10\x02\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
-	"\x14REPLICA_STATE_LEADER\x10\x04B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x14REPLICA_STATE_LEADER\x10\x04*\xdf\x02\n" +
+	"\vFindingKind\x12\x1c\n" +
+	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
+	"\x13FINDING_KIND_PAUSED\x10\x02\x12\x1a\n" +
+	"\x16FINDING_KIND_THROTTLED\x10\x03\x12\x1e\n" +
+	"\x1aFINDING_KIND_BUILD_BLOCKED\x10\x04\x12\x1a\n" +
+	"\x16FINDING_KIND_NO_WORKER\x10\x05\x12\x1c\n" +
+	"\x18FINDING_KIND_QUARANTINED\x10\x06\x12\x18\n" +
+	"\x14FINDING_KIND_FAILING\x10\a\x12\x16\n" +
+	"\x12FINDING_KIND_READY\x10\b\x12\x18\n" +
+	"\x14FINDING_KIND_MERGING\x10\t\x12\x18\n" +
+	"\x14FINDING_KIND_RESTING\x10\n" +
+	"\x12!\n" +
+	"\x1dFINDING_KIND_NOTHING_TO_MERGE\x10\vB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once
@@ -909,30 +1742,57 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_cluster_proto_rawDescData
 }
 
-var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
-	(ReplicaState)(0),   // 0: tamp.v1.ReplicaState
-	(*Store)(nil),       // 1: tamp.v1.Store
-	(*Settings)(nil),    // 2: tamp.v1.Settings
-	(*Member)(nil),      // 3: tamp.v1.Member
-	(*Genesis)(nil),     // 4: tamp.v1.Genesis
-	(*ShardStatus)(nil), // 5: tamp.v1.ShardStatus
-	(*NodeStatus)(nil),  // 6: tamp.v1.NodeStatus
+	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
+	(FindingKind)(0),      // 1: tamp.v1.FindingKind
+	(*Store)(nil),         // 2: tamp.v1.Store
+	(*Settings)(nil),      // 3: tamp.v1.Settings
+	(*Member)(nil),        // 4: tamp.v1.Member
+	(*Genesis)(nil),       // 5: tamp.v1.Genesis
+	(*ShardStatus)(nil),   // 6: tamp.v1.ShardStatus
+	(*NodeStatus)(nil),    // 7: tamp.v1.NodeStatus
+	(*NodeDetail)(nil),    // 8: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 9: tamp.v1.Histogram
+	(*Worker)(nil),        // 10: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 11: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 12: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 13: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 14: tamp.v1.MemberStatus
+	(*Table)(nil),         // 15: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
-	1, // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
-	3, // 1: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	2, // 2: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0, // 3: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	4, // 4: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	2, // 5: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	5, // 6: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
+	4,  // 1: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 2: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	0,  // 3: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	5,  // 4: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	3,  // 5: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	6,  // 6: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 7: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 8: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	15, // 9: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	9,  // 10: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	9,  // 11: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	9,  // 12: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	11, // 13: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	15, // 14: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	12, // 15: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 16: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 17: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	14, // 18: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	6,  // 19: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 20: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	10, // 21: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	15, // 22: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	11, // 23: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	7,  // 24: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -940,13 +1800,14 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	if File_proto_tamp_v1_cluster_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_table_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

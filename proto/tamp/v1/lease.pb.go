@@ -526,7 +526,9 @@ type PollRequest struct {
 	Worker string `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	Build  string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// How long to wait for a job. Default 30 s, at most 60 s.
-	WaitMs        uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// How many slots the worker has in all. Only status uses it.
+	Slots         uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *PollRequest) GetBuild() string {
 func (x *PollRequest) GetWaitMs() uint64 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *PollRequest) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
@@ -1054,12 +1063,13 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\"\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"n\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\x84\x01\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"@\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x14\n" +
+	"\x05slots\x18\x05 \x01(\rR\x05slots\"@\n" +
 	"\x0eDeclineRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05polls\x18\x02 \x03(\x04R\x05polls\"P\n" +

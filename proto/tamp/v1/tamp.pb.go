@@ -1083,7 +1083,9 @@ type ListJobsRequest struct {
 	// Only jobs that have failed or are quarantined.
 	Failing bool `protobuf:"varint,2,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Default 1,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only jobs whose running or last attempt is by this build.
+	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1139,13 @@ func (x *ListJobsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListJobsRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 type JobStatus struct {
@@ -1480,7 +1489,10 @@ func (*OverrideRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Detail bool                   `protobuf:"varint,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With detail: a table to diagnose.
+	Table         string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1525,65 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StatusRequest) GetDetail() bool {
+	if x != nil {
+		return x.Detail
+	}
+	return false
+}
+
+func (x *StatusRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+type OverviewRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also say why this table is or is not merging.
+	Table         string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverviewRequest) Reset() {
+	*x = OverviewRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverviewRequest) ProtoMessage() {}
+
+func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
+func (*OverviewRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *OverviewRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
 }
 
 var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
@@ -1596,11 +1667,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11ListTablesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"W\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"m\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\afailing\x18\x02 \x01(\bR\afailing\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf2\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\"\xf2\x01\n" +
 	"\tJobStatus\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1e\n" +
 	"\x03job\x18\x02 \x01(\v2\f.tamp.v1.JobR\x03job\x12'\n" +
@@ -1621,13 +1693,17 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"A\n" +
 	"\x10ConfigureRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\x11\n" +
-	"\x0fOverrideRequest\"\x0f\n" +
-	"\rStatusRequest*n\n" +
+	"\x0fOverrideRequest\"=\n" +
+	"\rStatusRequest\x12\x16\n" +
+	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\"'\n" +
+	"\x0fOverviewRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table*n\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xaa\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xe8\n" +
 	"\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
@@ -1653,7 +1729,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x129\n" +
 	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x125\n" +
-	"\x06Status\x12\x16.tamp.v1.StatusRequest\x1a\x13.tamp.v1.NodeStatusB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x06Status\x12\x16.tamp.v1.StatusRequest\x1a\x13.tamp.v1.NodeStatus\x12<\n" +
+	"\bOverview\x12\x18.tamp.v1.OverviewRequest\x1a\x16.tamp.v1.ClusterStatusB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_tamp_proto_rawDescOnce sync.Once
@@ -1668,7 +1745,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -1693,62 +1770,64 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*ConfigureRequest)(nil),        // 20: tamp.v1.ConfigureRequest
 	(*OverrideRequest)(nil),         // 21: tamp.v1.OverrideRequest
 	(*StatusRequest)(nil),           // 22: tamp.v1.StatusRequest
-	(*BeginIngestRequest)(nil),      // 23: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 24: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 25: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 26: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 27: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 28: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 29: tamp.v1.DeclineRequest
-	(*Lease)(nil),                   // 30: tamp.v1.Lease
-	(*Verdict)(nil),                 // 31: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 32: tamp.v1.Refusal
-	(*Table)(nil),                   // 33: tamp.v1.Table
-	(*Run)(nil),                     // 34: tamp.v1.Run
-	(*TableSpec)(nil),               // 35: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 36: tamp.v1.Policy
-	(*Job)(nil),                     // 37: tamp.v1.Job
-	(*Genesis)(nil),                 // 38: tamp.v1.Genesis
-	(*Settings)(nil),                // 39: tamp.v1.Settings
-	(*CreateCredentialRequest)(nil), // 40: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 41: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 42: tamp.v1.ListCredentialsRequest
-	(*Credential)(nil),              // 43: tamp.v1.Credential
-	(*CredentialList)(nil),          // 44: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 45: tamp.v1.NodeStatus
+	(*OverviewRequest)(nil),         // 23: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 24: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 25: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 26: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 27: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 28: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 29: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 30: tamp.v1.DeclineRequest
+	(*Lease)(nil),                   // 31: tamp.v1.Lease
+	(*Verdict)(nil),                 // 32: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 33: tamp.v1.Refusal
+	(*Table)(nil),                   // 34: tamp.v1.Table
+	(*Run)(nil),                     // 35: tamp.v1.Run
+	(*TableSpec)(nil),               // 36: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 37: tamp.v1.Policy
+	(*Job)(nil),                     // 38: tamp.v1.Job
+	(*Genesis)(nil),                 // 39: tamp.v1.Genesis
+	(*Settings)(nil),                // 40: tamp.v1.Settings
+	(*CreateCredentialRequest)(nil), // 41: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 42: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 43: tamp.v1.ListCredentialsRequest
+	(*Credential)(nil),              // 44: tamp.v1.Credential
+	(*CredentialList)(nil),          // 45: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 46: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 47: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	23, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	24, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	25, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	26, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	27, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	28, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	29, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	30, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	31, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	32, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	33, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	34, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	24, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	25, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	26, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	27, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	28, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	29, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	30, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	31, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	32, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	33, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	34, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	35, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	33, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	35, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	36, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	33, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	37, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	34, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	36, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	37, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	34, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	38, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 20: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	16, // 21: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	38, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	39, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	39, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	40, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 24: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	23, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	24, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	25, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	26, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	27, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	28, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	24, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	25, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	26, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	27, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	28, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	29, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 31: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	8,  // 32: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
 	10, // 33: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
@@ -1757,37 +1836,39 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	13, // 36: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	15, // 37: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	18, // 38: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	40, // 39: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	41, // 40: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	42, // 41: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	41, // 39: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	42, // 40: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	43, // 41: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
 	19, // 42: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
 	20, // 43: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
 	21, // 44: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
 	22, // 45: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	2,  // 46: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	30, // 47: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	30, // 48: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	30, // 49: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	31, // 50: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	31, // 51: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	31, // 52: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 53: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 54: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	33, // 55: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	33, // 56: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	33, // 57: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	14, // 58: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	17, // 59: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	33, // 60: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	43, // 61: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	43, // 62: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	44, // 63: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	45, // 64: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	39, // 65: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	45, // 66: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	45, // 67: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	46, // [46:68] is the sub-list for method output_type
-	24, // [24:46] is the sub-list for method input_type
+	23, // 46: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 47: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	31, // 48: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	31, // 49: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	31, // 50: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	32, // 51: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	32, // 52: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	32, // 53: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 54: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 55: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	34, // 56: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	34, // 57: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	34, // 58: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	14, // 59: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	17, // 60: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	34, // 61: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	44, // 62: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	44, // 63: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	45, // 64: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	46, // 65: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	40, // 66: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	46, // 67: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	46, // 68: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	47, // 69: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	47, // [47:70] is the sub-list for method output_type
+	24, // [24:47] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1819,7 +1900,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ const (
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
 	Tamp_Status_FullMethodName           = "/tamp.v1.Tamp/Status"
+	Tamp_Overview_FullMethodName         = "/tamp.v1.Tamp/Overview"
 )
 
 // TampClient is the client API for Tamp service.
@@ -81,6 +82,8 @@ type TampClient interface {
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
+	Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
 
 type tampClient struct {
@@ -332,6 +335,16 @@ func (c *tampClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *tampClient) Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterStatus)
+	err := c.cc.Invoke(ctx, Tamp_Overview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TampServer is the server API for Tamp service.
 // All implementations must embed UnimplementedTampServer
 // for forward compatibility.
@@ -370,6 +383,8 @@ type TampServer interface {
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost.
 	Override(context.Context, *OverrideRequest) (*NodeStatus, error)
 	Status(context.Context, *StatusRequest) (*NodeStatus, error)
+	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
+	Overview(context.Context, *OverviewRequest) (*ClusterStatus, error)
 	mustEmbedUnimplementedTampServer()
 }
 
@@ -445,6 +460,9 @@ func (UnimplementedTampServer) Override(context.Context, *OverrideRequest) (*Nod
 }
 func (UnimplementedTampServer) Status(context.Context, *StatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedTampServer) Overview(context.Context, *OverviewRequest) (*ClusterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method Overview not implemented")
 }
 func (UnimplementedTampServer) mustEmbedUnimplementedTampServer() {}
 func (UnimplementedTampServer) testEmbeddedByValue()              {}
@@ -838,6 +856,24 @@ func _Tamp_Status_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_Overview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).Overview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_Overview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).Overview(ctx, req.(*OverviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tamp_ServiceDesc is the grpc.ServiceDesc for Tamp service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -920,6 +956,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Tamp_Status_Handler,
+		},
+		{
+			MethodName: "Overview",
+			Handler:    _Tamp_Overview_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

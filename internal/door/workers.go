@@ -1,0 +1,71 @@
+package door
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	forgetWorkerAfter = 30 * time.Second
+	// Further workers are served, but are missing from status.
+	maxWorkers = 4096
+)
+
+// A worker is what the door has seen of one worker process. Only status uses it.
+type worker struct {
+	poll           *tampv1.PollRequest // The latest.
+	heardAt        time.Duration
+	idle, mostIdle uint32
+	jobs           uint64
+}
+
+// workerOf notes a poll. A session remembers its worker, so that its pings show a busy worker to be alive.
+func (d *Door) workerOf(s *Session, poll *tampv1.PollRequest) *worker {
+	w := s.worker
+	if w == nil || w.poll.GetWorker() != poll.GetWorker() || d.now-w.heardAt > forgetWorkerAfter {
+		if w = d.workers[poll.GetWorker()]; w == nil {
+			w = &worker{}
+			if len(d.workers) < maxWorkers {
+				d.workers[poll.GetWorker()] = w
+			}
+		}
+		s.worker = w
+	}
+	w.poll, w.heardAt = poll, d.now
+	w.idle++
+	w.mostIdle = max(w.mostIdle, w.idle)
+	return w
+}
+
+// hear keeps a session's worker listed. One that was forgotten in a pause returns with its next poll.
+func (d *Door) hear(s *Session) {
+	if w := s.worker; w != nil && (w.idle > 0 || d.now-w.heardAt <= forgetWorkerAfter) {
+		w.heardAt = d.now
+	}
+}
+
+func (d *Door) forgetWorkers() {
+	if d.now-d.forgotAt < time.Second {
+		return
+	}
+	d.forgotAt = d.now
+	maps.DeleteFunc(d.workers, func(_ string, w *worker) bool { return w.idle == 0 && d.now-w.heardAt > forgetWorkerAfter })
+}
+
+// Detail returns the door's part of a node's detail.
+func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
+	detail := &tampv1.NodeDetail{CommitSeconds: d.commitTimes.Message()}
+	for _, w := range d.workers {
+		detail.Workers = append(detail.Workers, &tampv1.Worker{
+			Name: w.poll.GetWorker(), Build: w.poll.GetBuild(), Formats: w.poll.GetFormats(),
+			Slots: max(w.poll.GetSlots(), w.mostIdle), IdleSlots: w.idle, Jobs: w.jobs,
+			SilentMs: uint64((now - w.heardAt).Milliseconds()),
+		})
+	}
+	slices.SortFunc(detail.GetWorkers(), func(a, b *tampv1.Worker) int { return strings.Compare(a.GetName(), b.GetName()) })
+	return detail
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/histogram"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Detail leaves out a machine that has not answered by then.
+	detailPatience = 500 * time.Millisecond
+	rateWindow     = 10 * time.Second
+	sampleEvery    = 500 * time.Millisecond
+)
+
+// Detail gathers the larger part of the status, and diagnoses a table if one is named. It is nil before init.
+// A part that a stuck loop does not give is left unset.
+func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
+	m := n.member.Load()
+	if m == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, detailPatience)
+	defer cancel()
+	fromDoor := make(chan *tampv1.NodeDetail, 1)
+	m.door.mailbox.offer(func(now time.Duration) { fromDoor <- m.door.door.Detail(now) })
+	parts := make([]*tampv1.NodeDetail, len(m.hosted))
+	var asking sync.WaitGroup
+	for i, h := range m.hosted {
+		asking.Go(func() {
+			if h.isLoaded() && h.call(ctx, func(now time.Duration) { parts[i] = h.shard.Detail(now, table) }) == nil {
+				h.detail.Store(parts[i])
+			}
+		})
+	}
+	detail := &tampv1.NodeDetail{}
+	select {
+	case detail = <-fromDoor:
+	case <-ctx.Done():
+	}
+	asking.Wait()
+	for _, w := range detail.Workers {
+		w.Door = m.name(m.id)
+	}
+	detail.BatchCommands, detail.StartDelaySeconds = new(histogram.Sizes).Message(), new(histogram.Durations).Message()
+	for i, h := range m.hosted {
+		// A sum of counters must not fall because one shard was slow to answer.
+		last := h.detail.Load()
+		histogram.Merge(detail.BatchCommands, last.GetBatchCommands())
+		histogram.Merge(detail.StartDelaySeconds, last.GetStartDelaySeconds())
+		detail.WorstTables = append(detail.WorstTables, parts[i].GetWorstTables()...)
+		if d := parts[i].GetDiagnosis(); d != nil {
+			detail.Diagnosis = d
+		}
+	}
+	return detail
+}
+
+// rates remembers a shard's recent totals, oldest first.
+type rates []sample
+
+type sample struct {
+	at            time.Duration
+	jobs, backlog float64
+}
+
+// measure fills in a status's rates.
+func (r *rates) measure(now time.Duration, s *tampv1.ShardStatus) {
+	latest := sample{now, float64(s.CommittedJobs), float64(s.BacklogRuns)}
+	if s.Leader == 0 && len(*r) == 0 || s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+		*r = nil // Replaying a log is no rate.
+		return
+	}
+	if n := len(*r); n == 0 || now-(*r)[n-1].at >= sampleEvery {
+		*r = append(*r, latest)
+	}
+	for len(*r) > 1 && now-(*r)[1].at >= rateWindow {
+		*r = (*r)[1:]
+	}
+	if oldest := (*r)[0]; now-oldest.at >= sampleEvery {
+		seconds := (now - oldest.at).Seconds()
+		s.JobsPerSecond, s.DrainPerSecond = max(0, latest.jobs-oldest.jobs)/seconds, (oldest.backlog-latest.backlog)/seconds
+	}
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Clients have left a node whose loop is stuck for this long, and a leader with such a disk has handed over.
+	unfitAfter = 2 * time.Second
+	// By now a restart is likelier to help than to hurt.
+	stuckAfter = time.Minute
+)
+
+// Stuck says what has made no progress for a minute, or returns "". Waiting for other members is not being stuck.
+func (n *Node) Stuck() string { return n.stalled(stuckAfter) }
+
+func (n *Node) stalled(limit time.Duration) string {
+	m := n.member.Load()
+	if m == nil {
+		return ""
+	}
+	if age := n.now() - time.Duration(m.door.tickedAt.Load()); age > limit {
+		return fmt.Sprintf("its door has not run for %v; check its CPU and memory", age.Round(time.Second))
+	}
+	for _, h := range m.hosted {
+		if age := h.diskWait(); age > limit {
+			return fmt.Sprintf("a write to its disk has taken %v so far; check the disk", age.Round(time.Second))
+		}
+		if age := h.viewAge(h.view.Load()); age > limit {
+			return fmt.Sprintf("its replica of shard %d has not run for %v; check its CPU and memory", h.id, age.Round(time.Second))
+		}
+	}
+	return ""
+}
+
+// Unfit says why this node should get no traffic, or returns "". It waits for none of the node's loops.
+func (n *Node) Unfit() string {
+	m, err := n.running()
+	if err != nil {
+		return err.Error()
+	}
+	if why := n.stalled(unfitAfter); why != "" {
+		return why
+	}
+	for _, h := range m.hosted {
+		if h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+			return fmt.Sprintf("it is recovering shard %d", h.id)
+		}
+	}
+	if !n.Ready() {
+		return "it cannot reach the leader of every shard"
+	}
+	return ""
+}
+
+func (h *shardHost) diskWait() time.Duration {
+	if since := h.writingSince.Load(); since != 0 {
+		return max(0, h.node.now()-time.Duration(since))
+	}
+	return 0
+}
+
+// viewAge is 0 until the shard's loop has begun, since loading a large snapshot takes a while.
+func (h *shardHost) viewAge(v *view) time.Duration {
+	if v.at == 0 {
+		return 0
+	}
+	return h.node.now() - v.at
+}
