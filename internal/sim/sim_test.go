@@ -42,7 +42,6 @@ func TestSeeds(t *testing.T) {
 		"crash drops an unsynced write", "crash during recovery", "crash during a snapshot", "snapshot copied",
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
-		"deleting resumed after an override",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 	}
 	for _, kind := range faultKinds() {
@@ -57,26 +56,39 @@ func TestSeeds(t *testing.T) {
 
 // Some promises can be broken only narrowly, in conditions that few seeds draw.
 func TestNarrowConditions(t *testing.T) {
-	for name, narrow := range map[string]func(*plan){
-		"a calm in which leases run out beside idle slots": func(p *plan) {
+	only := func(prefix string) []faultKind {
+		return slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return !strings.HasPrefix(kind.name, prefix) })
+	}
+	for _, test := range []struct {
+		name, reaches string
+		narrow        func(*plan)
+	}{
+		{"a calm in which leases run out beside idle slots", "checked: timely reassignments", func(p *plan) {
 			p.faults, p.mischief, p.slots, p.ingestGap = nil, 3, 3, 300*ms
 			p.genesis.Settings.LeaseMs, p.idleOperator = 1500, true
-		},
-		"slow commits under listings and an eager collector": func(p *plan) {
-			p.faults = slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return kind.name != "slow disk" })
-			p.faultGap, p.ingestGap, p.collectGap, p.mischief = time.Second, 100*ms, 20*ms, 1000
+		}},
+		{"slow commits under listings and an eager collector", "checked: deletes", func(p *plan) {
+			p.faults, p.faultGap, p.ingestGap, p.collectGap, p.mischief = only("slow disk"), time.Second, 100*ms, 20*ms, 1000
 			p.genesis.Settings.DeleteDelayMs = 300
 			p.genesis.Members, p.genesis.Shards, p.genesis.Replicas = p.genesis.GetMembers()[:1], 1, 1
-		},
+		}},
+		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
+			p.faults, p.overrides = only("power cut"), true
+		}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
+			reached := 0
 			for seed := range uint64(40) {
 				w := newWorld(seed, nil)
-				narrow(w.plan)
+				test.narrow(w.plan)
 				if w.play(); w.err != nil {
 					t.Errorf("seed %d: %v", seed, w.err)
 				}
+				reached += w.reached[test.reaches]
+			}
+			if reached == 0 {
+				t.Errorf("no seed reached %q", test.reaches)
 			}
 		})
 	}
