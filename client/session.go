@@ -23,6 +23,8 @@ const (
 	// A call that a talking node has not answered is sent again after this long, then after twice as long, and so on.
 	resendAfter    = time.Second
 	maxResendAfter = 16 * time.Second
+	// When many calls are overdue the cluster is slow, and a copy of each would make it slower.
+	maxCopiesPerTick = 2
 	// A poll counts as lost this long after its wait should have ended.
 	pollGrace       = 2 * time.Second
 	defaultPollWait = 30 * time.Second
@@ -271,6 +273,7 @@ func (s *session) age(st *stream) {
 		}
 	}
 	var lost []uint64
+	copies := 0
 	for id, sent := range s.sent {
 		c := sent.call
 		if c.id == id || c.over {
@@ -282,7 +285,11 @@ func (s *session) age(st *stream) {
 			if c.waited > 2*maxResendAfter {
 				delete(s.sent, id)
 			}
-		case c.id == id && c.waited > c.allowance():
+		case c.id != id || c.waited <= c.allowance():
+		case c.request.GetPoll() != nil:
+			lost = append(lost, id)
+		case copies < maxCopiesPerTick:
+			copies++
 			lost = append(lost, id)
 		}
 	}

@@ -121,6 +121,24 @@ func TestLostPollIsDeclinedAndMadeAgain(t *testing.T) {
 	})
 }
 
+func TestManyUnansweredCallsAreNotAllResentAtOnce(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		calls := make([]*tampv1.Call, 5000)
+		for i := range calls {
+			calls[i] = &tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{}}}
+		}
+		c.Send(func(*tampv1.Call, *tampv1.Answer) {}, calls...)
+		sent := 0
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
+			frame, _ := cluster.Within(time.Second)
+			sent += len(frame.Calls)
+		}
+		if sent <= len(calls) || sent > len(calls)*11/10 {
+			t.Fatalf("%d calls were sent %d times in all, want a few copies", len(calls), sent)
+		}
+	})
+}
+
 func TestUnansweredResultIsResentEverMoreSlowlyAndAnyCopyCounts(t *testing.T) {
 	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		commit := startCommit(t.Context(), c)
