@@ -14,6 +14,13 @@ import (
 // about 10 ms, which is then the most that one table's burst adds to another's wait.
 var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
 
+// Renewals are small and quick to apply, and go ahead of the tables' turns. An entry adds at most half a
+// second to shard time, so at this many every lease that admission allows is renewed within the default lease.
+const entryRenewals = 32 << 10
+
+// A new leader expires nothing for this long, while doors resend what waited in the last one's queue.
+const expiryGrace = 250 * time.Millisecond
+
 // A declined poll is remembered for at least this long, in case its claim is still on the way.
 const declineMemory = 30 * time.Second
 
@@ -22,11 +29,13 @@ type leader struct {
 	*Shard
 	term         uint64
 	clock        leaseClock
+	began        time.Duration
 	rebalancedAt time.Duration
 
 	doors    []*doorLink
 	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
 	queue    batcher.Batcher[request]
+	renewals []request
 	claims   []request
 	declined declinedClaims
 
@@ -51,7 +60,7 @@ type proposal struct {
 
 func newLeader(s *Shard, term uint64) *leader {
 	l := &leader{
-		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), rebalancedAt: s.now,
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
 	for _, m := range s.cfg.Genesis.GetMembers() {
@@ -73,6 +82,8 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		l.pending[r.requestID] = struct{}{}
 		if claim := cmd.GetClaim(); claim != nil {
 			l.receiveClaim(r, claim)
+		} else if cmd.GetRenew() != nil {
+			l.renewals = append(l.renewals, r)
 		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
 			l.throttledCalls++
 			l.answer(r, refusal)
@@ -110,7 +121,7 @@ func (l *leader) tableOf(cmd *wire.Command) uint64 {
 // backlog returns how many entries the waiting commands would fill.
 func (l *leader) backlog() int {
 	size := l.queue.Size()
-	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes)
+	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
 }
 
 // propose is group commit. It has no timer: an entry leaves as soon as the one before it has
@@ -126,7 +137,10 @@ func (l *leader) propose() {
 
 // cut makes the next entry, or returns nil if there is nothing to log.
 func (l *leader) cut() *proposal {
-	requests := l.queue.Cut(make([]request, 0, min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items)), entryLimit)
+	renewals := min(len(l.renewals), entryRenewals)
+	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
+	l.renewals = slices.Delete(l.renewals, 0, renewals)
 	for _, n := range l.dispatcher.TakeNarrows() {
 		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
 	}
@@ -172,11 +186,14 @@ func (l *leader) appendGrants(requests []request) []request {
 // Commands already cut come before the expiry in the log, and so beat it.
 func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 	overdue := l.catalog.Overdue(timeMs)
-	if len(overdue) == 0 {
+	if len(overdue) == 0 || l.now-l.began < expiryGrace {
 		return requests
 	}
 	queued := map[uint64]bool{}
 	for r := range l.queue.All {
+		queued[r.command.Token().GetCounter()] = true
+	}
+	for _, r := range l.renewals {
 		queued[r.command.Token().GetCounter()] = true
 	}
 	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
