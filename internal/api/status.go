@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/overview"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -21,6 +22,9 @@ const memberPatience = time.Second
 
 // Status implements tampv1.TampServer.
 func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
+	if req.Detail && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the detail describes tables, so it needs the role reader, writer or admin")
+	}
 	own := s.node.Status()
 	if req.Detail {
 		own.Detail = s.node.Detail(ctx, req.Table)

@@ -193,6 +193,9 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.Tables, s.Files = uint64(len(c.byName)), uint64(c.gauges.files)
 	s.BacklogRuns = backlog(c.gauges.pairs, c.gauges.quarantined)
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
+	if oldest, ok := c.dueGarbage.Min(); ok && oldest.dueMs <= c.timeMs {
+		s.GarbageOverdueMs = uint64(max(1, c.timeMs-oldest.dueMs))
+	}
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()

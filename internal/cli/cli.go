@@ -29,7 +29,7 @@ type commands struct {
 	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
 	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
 
-	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog."`
+	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog, or why a table is not merging."`
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`

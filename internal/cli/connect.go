@@ -53,6 +53,14 @@ func (f clusterFlag) dial(logger *slog.Logger) (*client.Client, addresses, error
 
 func isMember(status *tampv1.NodeStatus) bool { return status.GetGenesis() != nil }
 
+// findMember takes a node that is cut off or recovering only as a second choice, since its view may be old.
+func findMember(ctx context.Context, cl *client.Client, nodes addresses) (string, *tampv1.NodeStatus, error) {
+	if address, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady); err == nil {
+		return address, node, nil
+	}
+	return findNode(ctx, cl, nodes, isMember)
+}
+
 // findNode asks all the nodes at once and returns the first whose view will do, so that a silent one costs no wait.
 func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo func(*tampv1.NodeStatus) bool) (string, *tampv1.NodeStatus, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -126,11 +134,7 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 		return err
 	}
 	defer cl.Close()
-	// A node that is cut off or recovering may have old settings, so it is the second choice.
-	_, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady)
-	if err != nil {
-		_, node, err = findNode(ctx, cl, nodes, isMember)
-	}
+	_, node, err := findMember(ctx, cl, nodes)
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/overview"
 )
 
 type nodeCmd struct {
+	OkToStop okToStopCmd `cmd:"" help:"Say whether a member can be stopped now without stopping a shard."`
 	Override overrideCmd `cmd:"" help:"Make a recovering node go on without the members it waits for. Acknowledged changes may be lost."`
 }
 
@@ -29,7 +32,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	recovery := describeRecovery(status)
+	recovery := overview.Recovery(status)
 	if recovery == "" {
 		return fmt.Errorf("node %s is not recovering, so there is nothing to override; see \"tamp status\"", c.Address)
 	}

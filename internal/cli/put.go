@@ -10,8 +10,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/mattn/go-isatty"
-
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/rowfile"
@@ -91,7 +89,7 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 func (c *putCmd) readRows(ctx context.Context, out *console) ([]rowfile.Row, error) {
 	options := rowfile.Options{KeyField: c.Key, ValueField: c.Value, Partition: c.Partition, Window: c.Window, Delete: c.Delete}
 	if len(c.Files) == 0 {
-		if stdin, ok := out.stdin.(*os.File); ok && isatty.IsTerminal(stdin.Fd()) {
+		if isTerminal(out.stdin) {
 			fmt.Fprintln(out.stderr, `Type rows such as {"key": "a", "value": "1"}, then Ctrl-D.`)
 		}
 		c.Files = []string{"-"}

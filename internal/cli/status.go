@@ -1,20 +1,32 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/admin"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+const (
+	overviewTimeout = 3 * time.Second
+	watchEvery      = time.Second
+	shownTables     = 5
+	clearScreen     = "\x1b[H\x1b[2J"
+)
+
 type statusCmd struct {
+	Table   string `arg:"" optional:"" help:"Say why this table is or is not merging."`
+	Watch   bool   `short:"w" help:"Show it again every second, until Ctrl-C."`
+	Workers bool   `help:"List the workers too."`
 	clusterFlag
 	jsonFlag
 }
@@ -23,59 +35,49 @@ func (*statusCmd) Help() string {
 	return "It needs no quorum. The exit status is 1 unless some node is ready to serve."
 }
 
-// clusterStatus joins the views of all the members.
-type clusterStatus struct {
-	ClusterID string         `json:"cluster_id"`
-	Ready     bool           `json:"ready"`
-	Members   []memberStatus `json:"members"`
-	Totals    totals         `json:"totals"`
-	Warnings  []string       `json:"warnings"`
-}
-
-type memberStatus struct {
-	Name    string     `json:"name"`
-	Address string     `json:"address"`
-	Error   string     `json:"error,omitempty"`
-	Status  *protoJSON `json:"status,omitempty"`
-
-	node *tampv1.NodeStatus
-}
-
-// totals add up the shards, each as its most advanced replica has it.
-type totals struct {
-	Tables          uint64 `json:"tables"`
-	Files           uint64 `json:"files"`
-	BacklogRuns     uint64 `json:"backlog_runs"`
-	RunningJobs     uint64 `json:"running_jobs"`
-	WaitingJobs     uint64 `json:"waiting_jobs"`
-	QuarantinedRuns uint64 `json:"quarantined_runs"`
-	CommittedJobs   uint64 `json:"committed_jobs"`
-	RetiredFiles    uint64 `json:"retired_files"`
-	GarbageFiles    uint64 `json:"garbage_files"`
-	HeldFiles       uint64 `json:"held_files"`
-	IdleSlots       uint64 `json:"idle_slots"`
-}
-
 func (c *statusCmd) Run(ctx context.Context, out *console) error {
 	cl, nodes, err := c.dial(nil)
 	if err != nil {
 		return err
 	}
 	defer cl.Close()
-	address, first, err := findNode(ctx, cl, nodes, isMember)
+	if !c.Watch {
+		return c.show(ctx, cl, nodes, out.stdout)
+	}
+	for ticks := time.Tick(watchEvery); ; {
+		var frame bytes.Buffer
+		if !c.JSON && isTerminal(out.stdout) {
+			frame.WriteString(clearScreen)
+		} else if !c.JSON {
+			fmt.Fprintf(&frame, "--- %s\n", time.Now().Format(time.DateTime))
+		}
+		trouble := c.show(ctx, cl, nodes, &frame)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if _, err := frame.WriteTo(out.stdout); err != nil {
+			return err
+		}
+		if trouble != nil {
+			fmt.Fprintln(out.stderr, printableLines(trouble.Error()))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+func (c *statusCmd) show(ctx context.Context, cl *client.Client, nodes addresses, w io.Writer) error {
+	status, err := askOverview(ctx, cl, nodes, c.Table)
 	if err != nil {
 		return err
 	}
-	var members []string
-	for _, member := range first.Genesis.Members {
-		members = append(members, member.Address)
-	}
-	members[first.Id-1] = address // It may differ from the one given at init, and it works.
-	status := gatherStatus(ctx, cl, first.Genesis, members)
 	if c.JSON {
-		err = printJSON(out.stdout, status)
+		err = printJSON(w, status)
 	} else {
-		err = status.print(out.stdout)
+		err = c.print(w, status)
 	}
 	if err == nil && !status.Ready {
 		return errors.New("no node is ready: a majority of the members must be up, connected and recovered")
@@ -83,86 +85,29 @@ func (c *statusCmd) Run(ctx context.Context, out *console) error {
 	return err
 }
 
-func gatherStatus(ctx context.Context, cl *client.Client, genesis *tampv1.Genesis, addresses []string) *clusterStatus {
-	s := &clusterStatus{ClusterID: fmt.Sprintf("%016x", genesis.ClusterId), Warnings: []string{}}
-	warn := func(format string, args ...any) { s.Warnings = append(s.Warnings, fmt.Sprintf(format, args...)) }
-	nodes, errs := admin.StatusOfEach(ctx, cl, addresses)
-	shards := map[uint32]*tampv1.ShardStatus{}
-	for i, node := range nodes {
-		member := memberStatus{Name: genesis.Members[i].Name, Address: addresses[i]}
-		switch {
-		case errs[i] != nil:
-			member.Error = trouble(errs[i])
-		case node.Genesis == nil:
-			member.Error = fmt.Sprintf("its data folder is empty; restart it with --name %s --join %s", member.Name, strings.Join(addresses, ","))
-		case node.Genesis.ClusterId != genesis.ClusterId:
-			member.Error = "a node of another cluster has its address"
-		default:
-			member.node, member.Status = node, &protoJSON{node}
-		}
-		s.Members = append(s.Members, member)
-		if member.node == nil {
-			warn("%s is down: %s", member.Name, member.Error)
-			continue
-		}
-		s.Ready = s.Ready || node.Ready
-		s.Totals.IdleSlots += node.WaitingSlots
-		if recovery := describeRecovery(node); recovery != "" {
-			warn("%s %s.", member.Name, recovery)
-		}
-		for _, shard := range node.Shards {
-			if shard.AppliedIndex >= shards[shard.Shard].GetAppliedIndex() {
-				shards[shard.Shard] = shard
-			}
-			if shard.Throttled != "" {
-				warn("Shard %d is slowing grants: %s", shard.Shard, shard.Throttled)
-			}
-		}
+// askOverview prefers a ready node, since one that is cut off takes all the others to be down.
+func askOverview(ctx context.Context, cl *client.Client, nodes addresses, table string) (*tampv1.ClusterStatus, error) {
+	address, _, err := findMember(ctx, cl, nodes)
+	if err != nil {
+		return nil, err
 	}
-	for shard := range maps.Values(shards) {
-		s.Totals.add(shard)
-	}
-	if t := s.Totals; s.Ready && t.BacklogRuns > 0 && t.RunningJobs == 0 && t.IdleSlots == 0 {
-		warn("There is a backlog, and no worker is asking for jobs. Start \"tamp worker\".")
-	}
-	if n := s.Totals.QuarantinedRuns; n > 0 {
-		warn("Quarantined for a bad file: %s. See \"tamp jobs --failing\".", plural(n, "run"))
-	}
-	if n := s.Totals.HeldFiles; n > 0 {
-		warn("Kept because the outputs that replaced them are missing from the store: %s. See \"tamp table list --json\".", plural(n, "file"))
-	}
-	return s
+	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
+	defer cancel()
+	return cl.Overview(ctx, address, table)
 }
 
-func (t *totals) add(shard *tampv1.ShardStatus) {
-	t.Tables += shard.Tables
-	t.Files += shard.Files
-	t.BacklogRuns += shard.BacklogRuns
-	t.RunningJobs += shard.RunningJobs
-	t.WaitingJobs += shard.WaitingJobs
-	t.QuarantinedRuns += shard.QuarantinedRuns
-	t.CommittedJobs += shard.CommittedJobs
-	t.RetiredFiles += shard.RetiredFiles
-	t.GarbageFiles += shard.GarbageFiles
-	t.HeldFiles += shard.HeldFiles
-}
-
-func (s *clusterStatus) print(w io.Writer) error {
-	g := newGrid(w, "NODE", "ADDRESS", "STATE", "READY", "SESSIONS", "MEMORY", "BUILD")
-	for _, m := range s.Members {
-		if m.node == nil {
-			g.row(m.Name, m.Address, "down", "no", "-", "-", "-")
-		} else {
-			g.row(m.Name, m.Address, describeReplicas(m.node), yesNo(m.node.Ready), m.node.Sessions, byteSize(m.node.LiveHeapBytes), m.node.Build)
-		}
+func (c *statusCmd) print(w io.Writer, s *tampv1.ClusterStatus) error {
+	g := newGrid(w)
+	if c.Table != "" {
+		printDiagnosis(g, c.Table, s.Diagnosis)
+	} else {
+		printMembers(g, s)
+		printTotals(g, s)
+		printWorstTables(g, s.WorstTables)
 	}
-	t := s.Totals
-	g.row()
-	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file"))
-	g.row("Backlog", plural(t.BacklogRuns, "run"))
-	g.row("Jobs", fmt.Sprintf("%s running, %s waiting to retry, %s committed", count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs)))
-	g.row("Workers", plural(t.IdleSlots, "idle slot"))
-	g.row("Garbage", plural(t.GarbageFiles, "replaced file")+" not yet deleted")
+	if c.Workers {
+		printWorkers(g, s)
+	}
 	if len(s.Warnings) > 0 {
 		g.row()
 	}
@@ -172,42 +117,108 @@ func (s *clusterStatus) print(w io.Writer) error {
 	return g.flush()
 }
 
+func printMembers(g *grid, s *tampv1.ClusterStatus) {
+	g.row("NODE", "ADDRESS", "STATE", "READY", "SESSIONS", "MEMORY", "BUILD")
+	for _, m := range s.Members {
+		if node := m.Status; node == nil {
+			g.row(m.Name, m.Address, "down", "no", "-", "-", "-")
+		} else {
+			g.row(m.Name, m.Address, describeReplicas(node), yesNo(node.Unfit == ""), node.Sessions, byteSize(node.LiveHeapBytes), node.Build)
+		}
+	}
+}
+
+func printTotals(g *grid, s *tampv1.ClusterStatus) {
+	t := s.Totals
+	g.row()
+	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file"))
+	g.row("Backlog", describeBacklog(t))
+	g.row("Jobs", fmt.Sprintf("%s running, %s waiting to retry, %s committed, %s a second",
+		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
+	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
+	g.row("Garbage", plural(t.GarbageFiles, "replaced file")+" not yet deleted")
+}
+
+func describeBacklog(t *tampv1.ShardStatus) string {
+	text := plural(t.BacklogRuns, "run")
+	switch drain := t.DrainPerSecond; {
+	case t.BacklogRuns == 0:
+		return text
+	case drain > 0:
+		left := time.Duration(math.Ceil(min(float64(t.BacklogRuns)/drain, 1e9))) * time.Second
+		return fmt.Sprintf("%s, falling by %s a second; empty in %v at this rate", text, rate(drain), left)
+	case drain < 0:
+		return fmt.Sprintf("%s, growing by %s a second", text, rate(-drain))
+	}
+	return text + ", steady"
+}
+
+func rate(perSecond float64) string {
+	if perSecond > 0 && perSecond < 10 {
+		return fmt.Sprintf("%.1f", perSecond)
+	}
+	return count(int64(math.Round(perSecond)))
+}
+
+func printWorstTables(g *grid, tables []*tampv1.Table) {
+	if len(tables) == 0 {
+		return
+	}
+	g.row()
+	g.row("TABLE", "BACKLOG", "JOBS", "FILES")
+	for _, t := range tables[:min(len(tables), shownTables)] {
+		g.row(t.Spec.GetName(), count(t.BacklogRuns), count(t.Jobs), count(t.Files))
+	}
+}
+
+func printWorkers(g *grid, s *tampv1.ClusterStatus) {
+	g.row()
+	g.row("WORKER", "BUILD", "FORMATS", "SLOTS", "IDLE", "JOBS", "DOOR", "LAST HEARD")
+	for _, w := range s.Workers {
+		build := w.Build
+		if w.Blocked {
+			build += " (blocked)"
+		}
+		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000))
+	}
+	if unlisted := s.WorkerCount - uint64(len(s.Workers)); unlisted > 0 {
+		g.row("And " + count(unlisted) + " more.")
+	}
+}
+
+func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis) {
+	g.row("Table", name)
+	if t := d.GetTable(); t != nil {
+		g.row("Files", fmt.Sprintf("%s in %s, %v", count(t.Files), plural(t.Runs, "run"), byteSize(t.Bytes)))
+		g.row("Backlog", plural(t.BacklogRuns, "run"))
+		garbage := plural(t.GarbageFiles, "replaced file") + " not yet deleted"
+		if t.DeletingPaused {
+			garbage += "; deleting is paused"
+		}
+		g.row("Garbage", garbage)
+	}
+	g.row()
+	for _, f := range d.GetFindings() {
+		g.row(f.Text)
+	}
+}
+
 // describeReplicas gives "leader", or with several shards "leader of 2, follower of 4".
 func describeReplicas(node *tampv1.NodeStatus) string {
-	counts := map[string]int{}
+	counts := map[tampv1.ReplicaState]int{}
 	for _, shard := range node.Shards {
-		counts[enumWord(shard.State, "REPLICA_STATE_")]++
+		counts[shard.State]++
 	}
-	states := slices.Sorted(maps.Keys(counts))
+	var states []string
+	for _, state := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
+		word := enumWord(state, "REPLICA_STATE_")
+		if len(node.Shards) == 1 {
+			return word
+		}
+		states = append(states, fmt.Sprintf("%s of %d", word, counts[state]))
+	}
 	if len(states) == 0 {
 		return "no replica"
 	}
-	if len(node.Shards) > 1 {
-		for i, state := range states {
-			states[i] = fmt.Sprintf("%s of %d", state, counts[state])
-		}
-	}
 	return strings.Join(states, ", ")
-}
-
-// describeRecovery completes a sentence about a node, or is empty if none of its replicas is recovering.
-func describeRecovery(node *tampv1.NodeStatus) string {
-	i := slices.IndexFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING })
-	if i < 0 {
-		return ""
-	}
-	var missing []string
-	for _, member := range node.Genesis.Members {
-		if slices.ContainsFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return slices.Contains(s.WaitingFor, member.Id) }) {
-			missing = append(missing, member.Name)
-		}
-	}
-	text := "is recovering"
-	if len(missing) > 0 {
-		text += ", and waits for " + strings.Join(missing, " and ")
-	}
-	if shard := node.Shards[i]; shard.Recovery != "" {
-		text += fmt.Sprintf(". Shard %d: %s", shard.Shard, shard.Recovery)
-	}
-	return text
 }

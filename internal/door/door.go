@@ -36,6 +36,7 @@ type Door struct {
 	polling  list.List // The sessions that have polls, the most recently heard first.
 	waiting  int
 	answered []*Session
+	leaving  bool
 
 	workers     map[string]*worker
 	forgotAt    time.Duration
@@ -146,9 +147,18 @@ func (d *Door) Advance(now time.Duration) {
 	d.answered = slices.Delete(d.answered, 0, len(d.answered))
 }
 
-// Ready reports whether the leader of every shard has lately heard this door, and been heard.
+// Leave sends every client elsewhere: those with polls now, and the others when they next speak.
+// The door goes on serving those that stay.
+func (d *Door) Leave() {
+	d.leaving = true
+	for e := d.polling.Front(); e != nil; e = e.Next() {
+		d.flag(e.Value.(*Session))
+	}
+}
+
+// Ready reports whether the door is staying, and the leader of every shard has lately heard it and been heard.
 func (d *Door) Ready(now time.Duration) bool {
-	return !slices.ContainsFunc(d.links, func(l *link) bool { return now >= l.reachableUntil })
+	return !d.leaving && !slices.ContainsFunc(d.links, func(l *link) bool { return now >= l.reachableUntil })
 }
 
 // Sessions returns the number of open sessions.

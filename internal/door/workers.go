@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	forgetWorkerAfter = 30 * time.Second
+	// A worker that commits by plain calls is heard only when it polls, so it is not forgotten at once.
+	forgetWorkerAfter = 10 * time.Second
 	// Further workers are served, but are missing from status.
 	maxWorkers = 4096
 )
@@ -41,7 +42,7 @@ func (d *Door) workerOf(s *Session, poll *tampv1.PollRequest) *worker {
 	return w
 }
 
-// hear keeps a session's worker listed. One that was forgotten in a pause returns with its next poll.
+// hear keeps a session's worker listed. A busy one that was forgotten in a pause returns with its next poll.
 func (d *Door) hear(s *Session) {
 	if w := s.worker; w != nil && (w.idle > 0 || d.now-w.heardAt <= forgetWorkerAfter) {
 		w.heardAt = d.now
@@ -60,6 +61,9 @@ func (d *Door) forgetWorkers() {
 func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
 	detail := &tampv1.NodeDetail{CommitSeconds: d.commitTimes.Message()}
 	for _, w := range d.workers {
+		if now-w.heardAt > forgetWorkerAfter {
+			continue
+		}
 		detail.Workers = append(detail.Workers, &tampv1.Worker{
 			Name: w.poll.GetWorker(), Build: w.poll.GetBuild(), Formats: w.poll.GetFormats(),
 			Slots: max(w.poll.GetSlots(), w.mostIdle), IdleSlots: w.idle, Jobs: w.jobs,

@@ -15,6 +15,8 @@ const (
 	faultKill  = "kill"
 	faultPause = "pause"
 	faultCut   = "cut"
+	// Only rolling uses this one.
+	faultRestart = "restart"
 
 	victimLeader   = "leader"
 	victimFollower = "follower"
@@ -108,6 +110,10 @@ func (c *cluster) fault(ctx context.Context, kind string, node int, meanwhile fu
 	case faultKill:
 		process.Kill()
 		if err = meanwhile(); err == nil {
+			err = process.Start(ctx)
+		}
+	case faultRestart:
+		if err = process.Stop(); err == nil {
 			err = process.Start(ctx)
 		}
 	case faultPause:

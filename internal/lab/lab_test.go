@@ -54,6 +54,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		{"hot-table", "--hot-results 200 --rate 100 --duration 900ms --job-duration 2ms --listings 0", nil, "hot_ms hot_backlog_ms"},
 		{"failover", "--fault kill" + fault, nil, "stall_ms"},
 		{"failover", "--fault pause --victim follower" + fault, nil, "stall_ms"},
+		{"rolling", fault, nil, "restart_stall_ms"},
 		{"failover", "--fault cut" + fault, nil, "stall_ms"},
 		{"overload", "--files 800 --writers 12 --slow-sync 10ms --duration 2s --victim all", map[string]any{"redone_attempts": 0.0}, "slow_sync_ms"},
 		{"list", "--tables 1 --files 5000 --duration 500ms --rate 50 --listings 50", map[string]any{"whole_table_files": 5000.0}, "listings_per_s"},

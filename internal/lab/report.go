@@ -65,6 +65,7 @@ type report struct {
 	*idleReport
 	*hotTableReport
 	*failoverReport
+	*rollingReport
 	*overloadReport
 	*listReport
 	*scaleReport

@@ -42,6 +42,9 @@ func (n *Node) Unfit() string {
 	if err != nil {
 		return err.Error()
 	}
+	if n.leaving.Load() {
+		return "it is stopping"
+	}
 	if why := n.stalled(unfitAfter); why != "" {
 		return why
 	}

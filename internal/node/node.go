@@ -80,6 +80,7 @@ type Node struct {
 	started chan struct{}
 	failed  chan error
 	close   func() error
+	leaving atomic.Bool
 
 	// membership is held while the node becomes a member, and while it begins to close.
 	membership sync.Mutex
@@ -167,16 +168,13 @@ func (n *Node) Conn(id uint64) grpc.ClientConnInterface {
 	return nil
 }
 
-// Close hands over what the node leads, then stops it. Peers must be able to reach it meanwhile.
+// Close hands over what the node leads and sends its clients elsewhere, then stops it. Peers must be able to reach it meanwhile.
 func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {
 	if m := n.member.Load(); m != nil {
-		var handOvers sync.WaitGroup
-		for _, h := range m.hosted {
-			handOvers.Go(h.handOver)
-		}
-		handOvers.Wait()
+		n.leaving.Store(true)
+		m.leave(n.ctx)
 	}
 	n.stop()
 	done := make(chan error, 1)

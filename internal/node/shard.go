@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -14,12 +13,6 @@ import (
 	"github.com/quarrystone/tamp/internal/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-)
-
-const (
-	// Close waits this long for another member to take over a shard.
-	handOverPatience = time.Second
-	handOverPoll     = 5 * time.Millisecond
 )
 
 // shardHost runs one replica of one shard, and is its Env.
@@ -125,26 +118,5 @@ func (h *shardHost) Report(to uint64, r *wire.Report) {
 		h.member.deliverReport(to, r)
 	} else {
 		h.member.transport.Report(to, r)
-	}
-}
-
-// handOver returns once another member leads the shard, or none can in time.
-func (h *shardHost) handOver() {
-	if len(h.members) == 1 || !h.isLoaded() {
-		return
-	}
-	ctx, cancel := context.WithTimeout(h.node.ctx, handOverPatience)
-	defer cancel()
-	for led := false; ; led = true {
-		var status replica.Status
-		err := h.call(ctx, func(time.Duration) {
-			status = h.shard.Replica().Status()
-			h.shard.Replica().TransferLeadership(0)
-		})
-		// A leader that has stepped down stays until its successor has won: that may need its vote.
-		if err != nil || status.Leader != h.member.id && (status.Leader != 0 || !led) {
-			return
-		}
-		time.Sleep(handOverPoll)
 	}
 }

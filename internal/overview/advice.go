@@ -118,10 +118,10 @@ func (c *cluster) warn() {
 			warn("Shard %d is slowing grants: %s.", s.Shard, s.Throttled)
 		}
 	}
-	t := c.Totals
-	if c.Ready && t.BacklogRuns > 0 && t.RunningJobs == 0 && c.Slots == 0 {
-		warn(`There is a backlog, and no worker is asking for jobs. Start "tamp worker".`)
+	for _, format := range c.unservedFormats() {
+		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
 	}
+	t := c.Totals
 	if n := t.QuarantinedRuns; n > 0 {
 		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))
 	} else if n := t.FailingJobs; n > 0 {
@@ -131,6 +131,16 @@ func (c *cluster) warn() {
 		warn(`Kept because the outputs that replaced them are missing from the store: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
+}
+
+func (c *cluster) unservedFormats() (formats []string) {
+	for _, s := range c.Shards {
+		formats = append(formats, s.ReadyFormats...)
+	}
+	slices.Sort(formats)
+	return slices.DeleteFunc(slices.Compact(formats), func(format string) bool {
+		return slices.ContainsFunc(c.workers, func(w *tampv1.Worker) bool { return !w.Blocked && slices.Contains(w.Formats, format) })
+	})
 }
 
 // Recovery completes a sentence about a node, or is empty if none of its replicas is recovering.
@@ -187,7 +197,7 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 	var blocked *tampv1.Worker
 	for _, w := range c.workers {
 		switch {
-		case !present(w) || !slices.Contains(w.Formats, format):
+		case !slices.Contains(w.Formats, format):
 		case w.Blocked:
 			blocked = w
 		default:

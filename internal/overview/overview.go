@@ -19,7 +19,6 @@ const maxListedWorkers = 1000
 // cluster is a status in the making.
 type cluster struct {
 	*tampv1.ClusterStatus
-	settings *tampv1.Settings
 	// workers holds all of them, however many are listed.
 	workers []*tampv1.Worker
 }
@@ -109,9 +108,6 @@ func (c *cluster) joinShards() {
 		for _, m := range c.Members {
 			if s := find(m.Status.GetShards(), shard); s != nil && outranks(s, best) {
 				best = s
-				if len(c.Shards) == 0 {
-					c.settings = m.Status.Settings
-				}
 			}
 		}
 		if best != nil {
@@ -149,16 +145,13 @@ func (c *cluster) joinWorkers() {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		w := byName[name]
 		c.workers = append(c.workers, w)
-		if present(w) && !w.Blocked {
+		if !w.Blocked {
 			c.Slots += uint64(w.Slots)
 			c.IdleSlots += uint64(w.IdleSlots)
 		}
 	}
 	c.WorkerCount, c.Workers = uint64(len(c.workers)), c.workers[:min(len(c.workers), maxListedWorkers)]
 }
-
-// present allows for a worker that renews and commits by plain calls, which do not name it.
-func present(w *tampv1.Worker) bool { return w.SilentMs < 10_000 }
 
 func (c *cluster) rankTables() {
 	slices.SortFunc(c.WorstTables, func(a, b *tampv1.Table) int {

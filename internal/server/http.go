@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/gateway"
+	"github.com/quarrystone/tamp/internal/metrics"
 	"github.com/quarrystone/tamp/internal/node"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,15 +21,13 @@ func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, er
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", calls)
-	// A node whose disk fails exits, so one that answers is not helped by a restart.
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if why := whyNotReady(n.Status()); why != "" {
-			http.Error(w, why, http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	mux.Handle("GET /healthz", probe(n.Stuck))
+	mux.Handle("GET /readyz", probe(n.Unfit))
+	mux.Handle("GET /metrics", metrics.Handler(func() *tampv1.NodeStatus {
+		status := n.Status()
+		status.Detail = n.Detail(context.Background(), "")
+		return status
+	}))
 	// pprof.Cmdline is left out, since a command line may name secrets.
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -35,17 +35,13 @@ func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, er
 	return mux, nil
 }
 
-func whyNotReady(status *tampv1.NodeStatus) string {
-	if status.Genesis == nil {
-		return "This node is in no cluster yet. Run tamp init."
-	}
-	for _, shard := range status.Shards {
-		if shard.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
-			return fmt.Sprintf("This node is recovering shard %d. See tamp status.", shard.Shard)
+// probe fails with whatever reason the check gives.
+func probe(check func() string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if why := check(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
 		}
+		fmt.Fprintln(w, "ok")
 	}
-	if !status.Ready {
-		return "This node cannot reach the leader of every shard. See tamp status."
-	}
-	return ""
 }

@@ -139,6 +139,9 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	if s.leader != nil {
 		status.Throttled = s.dispatcher.ThrottleIngests(s.leader.backlog())
 		status.KeepingUp = s.replica.KeepingUp()
+		for _, offer := range s.leader.doors[0].offered {
+			status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())
+		}
 	}
 	return status
 }

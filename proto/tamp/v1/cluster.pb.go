@@ -515,9 +515,13 @@ type ShardStatus struct {
 	// The age of the write to disk that is under way.
 	DiskWaitMs uint64 `protobuf:"varint,34,opt,name=disk_wait_ms,json=diskWaitMs,proto3" json:"disk_wait_ms,omitempty"`
 	// The age of the rest of this status. It grows only if the shard's loop is stuck.
-	AgeMs         uint64 `protobuf:"varint,35,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeMs uint64 `protobuf:"varint,35,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The formats for which a job could start now. Only the leader knows.
+	ReadyFormats []string `protobuf:"bytes,36,rep,name=ready_formats,json=readyFormats,proto3" json:"ready_formats,omitempty"`
+	// How long the oldest garbage has been past its delete delay. In shard time, which stops in an idle shard. Held garbage is not counted.
+	GarbageOverdueMs uint64 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -795,6 +799,20 @@ func (x *ShardStatus) GetAgeMs() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetReadyFormats() []string {
+	if x != nil {
+		return x.ReadyFormats
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetGarbageOverdueMs() uint64 {
+	if x != nil {
+		return x.GarbageOverdueMs
+	}
+	return 0
+}
+
 // The answering node's view. It needs no quorum.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -964,7 +982,7 @@ func (x *NodeStatus) GetDetail() *NodeDetail {
 // The part of a node's status that is larger.
 type NodeDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those heard at this node's door in the last 30 s, by name.
+	// Those heard at this node's door in the last 10 s, by name.
 	Workers []*Worker `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
 	// In the shards that this node leads.
 	WorstTables []*Table `protobuf:"bytes,2,rep,name=worst_tables,json=worstTables,proto3" json:"worst_tables,omitempty"`
@@ -1595,7 +1613,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tamp.v1.MemberR\amembers\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
-	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\x99\t\n" +
+	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\xec\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1637,7 +1655,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"keeping_up\x18! \x03(\x04R\tkeepingUp\x12 \n" +
 	"\fdisk_wait_ms\x18\" \x01(\x04R\n" +
 	"diskWaitMs\x12\x15\n" +
-	"\x06age_ms\x18# \x01(\x04R\x05ageMs\"\xff\x03\n" +
+	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
+	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
+	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\"\xff\x03\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +

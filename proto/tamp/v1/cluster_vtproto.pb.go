@@ -308,6 +308,24 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GarbageOverdueMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageOverdueMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.ReadyFormats) > 0 {
+		for iNdEx := len(m.ReadyFormats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReadyFormats[iNdEx])
+			copy(dAtA[i:], m.ReadyFormats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadyFormats[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.AgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
 		i--
@@ -1516,6 +1534,15 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.AgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
+	}
+	if len(m.ReadyFormats) > 0 {
+		for _, s := range m.ReadyFormats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.GarbageOverdueMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageOverdueMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3301,6 +3328,57 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadyFormats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadyFormats = append(m.ReadyFormats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageOverdueMs", wireType)
+			}
+			m.GarbageOverdueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageOverdueMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
