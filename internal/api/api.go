@@ -44,7 +44,7 @@ func New(n *node.Node) *Service {
 func LimitListings(age time.Duration) grpc.ServerOption {
 	return grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		switch info.FullMethodName {
-		case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_ListTables_FullMethodName:
+		case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_ListTables_FullMethodName, tampv1.Tamp_ListUnneeded_FullMethodName:
 			ctx, cancel := context.WithTimeout(ctx, age)
 			_ = cancel // The end of the stream cancels the parent.
 			return ctx, nil

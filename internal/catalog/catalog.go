@@ -49,6 +49,7 @@ type Catalog struct {
 	leases   leaseSet
 	waiting  map[uint64]*Job
 	verdicts verdictMemory
+	ledger   ledger
 
 	// The rest is derived.
 	gauges      gauges
@@ -56,6 +57,7 @@ type Catalog struct {
 	dueGarbage  *btree.BTreeG[garbageHead]
 	lastDueMs   int64
 	holding     btree.Map[uint64, *Table] // Tables with held garbage.
+	shelving    btree.Map[uint64, *Table] // Tables with unneeded objects.
 	suspects    btree.Set[uint64]
 	ranking     ranking
 	troubled    btree.Map[uint64, *Job] // Jobs that have failed.
@@ -148,6 +150,14 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.dropTable(op.DropTable)
 	case *wire.Command_CancelJob:
 		return c.cancelJob(op.CancelJob)
+	case *wire.Command_Import:
+		return c.importRuns(op.Import)
+	case *wire.Command_ReservePaths:
+		return c.reservePaths(op.ReservePaths)
+	case *wire.Command_ReleaseUnneeded:
+		return c.releaseUnneeded(op.ReleaseUnneeded)
+	case *wire.Command_SubmitJob:
+		return c.submitJob(op.SubmitJob)
 	case *wire.Command_Configure:
 		return c.configure(op.Configure.GetSettings())
 	}

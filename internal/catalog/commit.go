@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -63,13 +64,9 @@ func checkOutputs(runs []*tampv1.Run, prefix string) *wire.Outcome {
 			case !validName(name):
 				return invalid("%q: the name after the prefix must be 1 to %d letters, digits, '.', '_' or '-'",
 					f.GetPath(), maxFileNameBytes)
-			case f.GetRows() == 0 || f.GetBytes() == 0:
-				return invalid("%q has no rows or no bytes: leave an empty file out", f.GetPath())
-			case bytes.Compare(f.GetMinKey(), f.GetMaxKey()) > 0:
-				return invalid("%q has a min key above its max key", f.GetPath())
-			case i > 0 && bytes.Compare(files[i-1].GetMaxKey(), f.GetMinKey()) >= 0:
-				return invalid("%q overlaps or precedes %q: a run's files are key-disjoint and in key order",
-					f.GetPath(), files[i-1].GetPath())
+			}
+			if err := checkInRun(files, i); err != nil {
+				return invalid("%v", err)
 			}
 			paths = append(paths, f.GetPath())
 		}
@@ -79,6 +76,19 @@ func checkOutputs(runs []*tampv1.Run, prefix string) *wire.Outcome {
 		if paths[i] == paths[i-1] {
 			return invalid("%q is given twice", paths[i])
 		}
+	}
+	return nil
+}
+
+// checkInRun checks that a file has rows, and follows the one before it.
+func checkInRun(files []*tampv1.File, i int) error {
+	switch f := files[i]; {
+	case f.GetRows() == 0 || f.GetBytes() == 0:
+		return fmt.Errorf("%q has no rows or no bytes: leave an empty file out", f.GetPath())
+	case bytes.Compare(f.GetMinKey(), f.GetMaxKey()) > 0:
+		return fmt.Errorf("%q has a min key above its max key", f.GetPath())
+	case i > 0 && bytes.Compare(files[i-1].GetMaxKey(), f.GetMinKey()) >= 0:
+		return fmt.Errorf("%q overlaps or precedes %q: a run's files are key-disjoint and in key order", f.GetPath(), files[i-1].GetPath())
 	}
 	return nil
 }
@@ -104,6 +114,12 @@ func (c *Catalog) commitIngest(l *lease, req *tampv1.CommitRequest, from origin,
 		c.touch(t)
 		t.producers.Set(producer, req.GetSequence())
 	}
+	c.addRuns(t, runs, from, prefixLen)
+	return nil
+}
+
+// addRuns makes each run in turn the newest of its cell.
+func (c *Catalog) addRuns(t *Table, runs []*tampv1.Run, from origin, prefixLen int) {
 	for len(runs) > 0 {
 		s := Span{Cell: cellOf(runs[0]), First: t.lastPosition + 1}
 		c.buf = c.buf[:0]
@@ -116,7 +132,6 @@ func (c *Catalog) commitIngest(l *lease, req *tampv1.CommitRequest, from origin,
 		c.replaceRuns(t, s, c.buf)
 		c.totals.IngestedBytes += t.size.bytes - before
 	}
-	return nil
 }
 
 func dropped(d *tampv1.Drops) bool {

@@ -144,10 +144,7 @@ func (c *Catalog) indexGarbage(t *Table) {
 // discard makes garbage of packed runs. If a job replaced them, from is its token, and output its run's place.
 func (c *Catalog) discard(t *Table, packed string, output Place, from origin) {
 	c.touch(t)
-	// A reader may list the files until this entry is applied, which can be after its time.
-	dueMs := c.timeMs + MaxClockLeadMs + int64(c.settings.GetDeleteDelayMs())
-	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], dueMs), c.lastCounter)
-	b = appendOrigin(appendPlace(b, output), from)
+	b := c.beginGarbage(output, from)
 	for run := range eachRun(packed) {
 		runOrigin := run.origin()
 		for f := range run.files() {
@@ -156,12 +153,27 @@ func (c *Catalog) discard(t *Table, packed string, output Place, from origin) {
 			c.gauges.garbage++
 		}
 	}
-	c.buf = frame(b, 0)
+	c.endGarbage(t, b)
+}
+
+// A reader may list removed files until this entry is applied, which can be after its time.
+func (c *Catalog) garbageDueMs() int64 {
+	return c.timeMs + MaxClockLeadMs + int64(c.settings.GetDeleteDelayMs())
+}
+
+// beginGarbage returns a record without its files.
+func (c *Catalog) beginGarbage(output Place, from origin) []byte {
+	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.garbageDueMs()), c.lastCounter)
+	return appendOrigin(appendPlace(b, output), from)
+}
+
+func (c *Catalog) endGarbage(t *Table, record []byte) {
+	c.buf = frame(record, 0)
 	t.garbage.append(c.buf)
 	if t.garbage.last == t.garbage.collected+1 {
 		c.indexGarbage(t)
 	}
-	c.lastDueMs = max(c.lastDueMs, dueMs)
+	c.lastDueMs = max(c.lastDueMs, c.garbageDueMs())
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
@@ -184,6 +196,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		if gone {
 			n := countGarbage(string(h.GetRecord()))
 			g.files, g.heldFiles = g.files-n, g.heldFiles-n
+			c.shelve(t, string(h.GetRecord()))
 		}
 		return gone
 	})
@@ -193,6 +206,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 			g.heldFiles += countGarbage(body)
 		} else {
 			g.files -= countGarbage(body)
+			c.shelve(t, body)
 		}
 	})
 	c.gauges.garbage += int64(g.files - files)
@@ -214,7 +228,8 @@ type Garbage struct {
 type Removal struct {
 	// What wire.Collected calls it.
 	Number uint64
-	Paths  []string
+	// Imported objects are left out, unless an operator has released them.
+	Paths []string
 	// The files that replaced them, if those are still live. Paths may go only if these exist.
 	Outputs []*tampv1.File
 }
@@ -291,7 +306,9 @@ func (g *Garbage) Held(yield func(Removal) bool) {
 func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
 	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
 	for from, name := range r.files {
-		removal.Paths = append(removal.Paths, g.image.path(from, name))
+		if from != imported {
+			removal.Paths = append(removal.Paths, g.image.path(from, name))
+		}
 	}
 	for run := range g.image.runs.from(r.output) {
 		if run.Place == r.output && run.origin() == r.from {

@@ -52,6 +52,9 @@ func (c *Catalog) checkTable(t *Table) error {
 		}
 		seen[path] = true
 	}
+	if err := c.checkImports(t, seen); err != nil {
+		return err
+	}
 	jobs := jobsOf(t)
 	if int64(len(jobs)) != t.jobs {
 		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.jobs)

@@ -59,7 +59,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return NoJob()
 	}
 	var j *Job
-	if g.GetJob() == 0 {
+	if g.GetJob() == 0 && !t.spec.GetPolicy().GetOwnPlanner() {
 		j = c.reserve(t, c.lastJob+1, Cell{g.GetPartition(), g.GetWindow()}, g.GetPositions())
 	} else if j = c.waiting[g.GetJob()]; j != nil {
 		delete(c.waiting, j.ID)
@@ -195,10 +195,8 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) uint64 {
 	for run := range eachRun(j.inputs) {
-		for f := range run.files() {
-			if strings.HasSuffix(path, f.name) && j.Table.path(run.origin(), f.name) == path {
-				return run.Position
-			}
+		if j.Table.holds(run, path) {
+			return run.Position
 		}
 	}
 	return 0

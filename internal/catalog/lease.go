@@ -159,6 +159,10 @@ func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wi
 	if t == nil {
 		return noTable(name)
 	}
+	if t.importing && kind == wire.LeaseKind_LEASE_KIND_INGEST {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"table %q is part-way through an import, whose older rows would hide this write: let the import finish, or run it again", name)
+	}
 	return c.openLease(&lease{kind: kind, table: t, owner: owner})
 }
 

@@ -79,6 +79,12 @@ func Check(cmd *wire.Command) error {
 		return CheckTableName(op.DropTable.GetTable())
 	case *wire.Command_CancelJob:
 		return CheckTableName(op.CancelJob.GetTable())
+	case *wire.Command_Import:
+		return checkImport(op.Import)
+	case *wire.Command_ReservePaths, *wire.Command_ReleaseUnneeded:
+		return nil
+	case *wire.Command_SubmitJob:
+		return checkSubmission(op.SubmitJob)
 	case *wire.Command_Configure:
 		return CheckSettings(op.Configure.GetSettings())
 	}

@@ -36,6 +36,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
 	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
+	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
 	if r.err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
 	}
@@ -85,6 +86,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	c.gauges.garbage += int64(g.files)
 	c.gauges.held += int64(g.heldFiles)
 	c.indexGarbage(t)
+	c.loadImports(t, h, r)
 	return nil
 }
 

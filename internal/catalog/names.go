@@ -29,6 +29,9 @@ func (f folder) appendFolder(b []byte, incarnation uint32) []byte {
 }
 
 func (f folder) path(o origin, name string) string {
+	if o.counter == 0 {
+		return name // Tamp did not name it.
+	}
 	b := f.appendFolder(make([]byte, 0, 128), o.incarnation)
 	b = append(strconv.AppendUint(b, o.counter, 10), '-')
 	return string(append(b, name...))
@@ -67,7 +70,7 @@ func ParsePath(root, path string) (ObjectName, bool) {
 	n := ObjectName{Incarnation: uint32(inc), Name: name}
 	n.Table, _ = strconv.ParseUint(table, 10, 64)
 	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
-	return n, validName(name) && folder{root, n.Table}.path(origin{n.Incarnation, n.Counter}, name) == path
+	return n, n.Counter != 0 && validName(name) && folder{root, n.Table}.path(origin{n.Incarnation, n.Counter}, name) == path
 }
 
 // ShardOfTableID returns the shard that issued a table id.

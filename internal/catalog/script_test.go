@@ -18,7 +18,7 @@ import (
 
 // TestScripts runs testdata/*.txt; -rewrite regenerates their answers. Each line of an apply is one
 // command of one entry, in protobuf's text form, where #N is token N and file(N, name, rows, min, max)
-// is a file under its prefix. After each entry the catalog is replaced by its own snapshot.
+// is a file under its prefix; old(name) is one to import. After each entry the catalog is replaced by its own snapshot.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := New(0, 1, nil)
@@ -53,6 +53,12 @@ func TestScripts(t *testing.T) {
 					g.Held(show("held"))
 				}
 				fmt.Fprintf(&out, "%d files in all\n", c.GarbageFiles())
+			case "unneeded":
+				for table := range c.WithUnneeded(0) {
+					for part := range table.Image().Unneeded(1) {
+						fmt.Fprintf(&out, "table %d through %d: %v\n", part.GetId(), part.GetThrough(), part.GetPaths())
+					}
+				}
 			case "orphans":
 				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
 			case "jobs":
@@ -82,11 +88,13 @@ func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {
 
 var (
 	tokenMacro = regexp.MustCompile(`#(\d+)`)
+	oldMacro   = regexp.MustCompile(`old\((\w+)\)`)
 	fileMacro  = regexp.MustCompile(`file\((\d+), (\S+), (\d+), (\w+), (\w+)([^)]*)\)`)
 )
 
 func parse(t *testing.T, text string, into proto.Message) {
 	text = tokenMacro.ReplaceAllString(text, `token {incarnation: 1 counter: $1}`)
+	text = oldMacro.ReplaceAllString(text, `files {path: "old/$1" bytes: 100 rows: 1 min_key: "a" max_key: "z"}`)
 	text = fileMacro.ReplaceAllString(text, `files {path: "tamp/00000001/64/$1-$2" bytes: 100 rows: $3 min_key: "$4" max_key: "$5" $6}`)
 	if err := prototext.Unmarshal([]byte(text), into); err != nil {
 		t.Fatal(err)
@@ -105,6 +113,10 @@ func describe(o *wire.Outcome) string {
 			lease.GetJob().GetId(), lease.GetJob().GetAttempt(), len(Unpack(o.GetPackedInputs(), "", 0)), lease.GetJob().GetMayDropTombstones())
 	case lease != nil:
 		return fmt.Sprintf("token %d", lease.GetToken().GetCounter())
+	case o.GetJob() != 0:
+		return fmt.Sprintf("job %d", o.GetJob())
+	case o.GetPresent() != nil:
+		return fmt.Sprintf("present: %v, paused: %v, importing: %v", o.GetPresent(), o.GetTable().GetMergingPaused(), o.GetTable().GetImporting())
 	case o.GetTable() != nil:
 		return fmt.Sprintf("table %d", o.GetTable().GetId())
 	}

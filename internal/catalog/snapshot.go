@@ -22,6 +22,7 @@ type frozen struct {
 	jobs   []Job
 	leases []*wire.SavedLease
 	pages  []verdictPage
+	ledger ledger
 }
 
 // Freeze returns the state as it is now. It visits only the tables that changed since the last
@@ -32,7 +33,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		c.images.Set(t.table, t.Image())
 	}
 	c.stale = nil
-	f := &frozen{images: c.images.Copy()}
+	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy()}
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
@@ -56,6 +57,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
+		LedgerPages: c.ledger.pages(),
 	}
 	return f
 }
@@ -86,6 +88,7 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 		}
 		w.message(&wire.SavedVerdicts{Number: p.number, ClosedMs: p.closedMs, Words: words})
 	}
+	f.ledger.write(w)
 	return w.written, cmp.Or(w.err, w.out.Flush())
 }
 
@@ -126,6 +129,7 @@ func (w *snapshotWriter) table(im *Image) {
 		Spec: im.spec, Version: im.version, LastPosition: im.lastPosition,
 		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
+		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 	}
 	im.producers.Scan(func(name string, sequence uint64) bool {
 		header.Producers = append(header.Producers, &wire.Producer{Name: name, Sequence: sequence})
@@ -141,4 +145,5 @@ func (w *snapshotWriter) table(im *Image) {
 		w.string(body)
 	}
 	w.string("")
+	im.imports.write(w)
 }

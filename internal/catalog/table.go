@@ -37,6 +37,7 @@ type tableState struct {
 	runs      runList
 	producers *btree.Map[string, uint64]
 	garbage   garbageLog
+	imports
 
 	size size
 	// Pairs of adjacent mergeable runs: merging them all would remove this many.
@@ -110,6 +111,7 @@ func (t *tableState) Info() *tampv1.Table {
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Revision: t.revision,
+		Importing: t.importing, UnneededFiles: t.unneeded.files,
 	}
 }
 

@@ -29,6 +29,10 @@ type commands struct {
 	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
 	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
 
+	Import   importCmd   `cmd:"" group:"Move in or out" help:"Add existing objects to tables, from a manifest."`
+	Export   exportCmd   `cmd:"" group:"Move in or out" help:"Print a manifest of tables and their files."`
+	Unneeded unneededCmd `cmd:"" group:"Move in or out" help:"List imported objects that are no longer needed, or let Tamp delete them."`
+
 	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog, or why a table is not merging."`
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`

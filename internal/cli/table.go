@@ -27,10 +27,16 @@ type policyFlags struct {
 	TargetFileSize byteSize     `placeholder:"SIZE" help:"Start a new output file at this size. At first 128MiB."`
 	QuietAfter     milliseconds `placeholder:"TIME" help:"Merge fewer or dissimilar runs once they have rested this long. At first 10m."`
 	MaxBacklog     uint64       `placeholder:"RUNS" help:"Make writers wait while the backlog is above this. At first 250000."`
+	Planner        *string      `enum:"tamp,own" placeholder:"tamp|own" help:"Who plans the jobs: Tamp, or the engine's own planner. At first tamp."`
 }
 
 func (f policyFlags) policy() *tampv1.Policy {
+	var ownPlanner *bool
+	if f.Planner != nil {
+		ownPlanner = new(*f.Planner == "own")
+	}
 	return &tampv1.Policy{
+		OwnPlanner:      ownPlanner,
 		FanIn:           f.FanIn,
 		FullRunBytes:    uint64(f.FullRunSize),
 		TargetFileBytes: uint64(f.TargetFileSize),
@@ -154,6 +160,15 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
 	g.row("quiet-after", milliseconds(policy.GetQuietMs()))
 	g.row("max-backlog", policy.GetMaxBacklogRuns())
+	if policy.GetOwnPlanner() {
+		g.row("planner", "own")
+	}
+	if t.UnneededFiles > 0 {
+		g.row("unneeded", plural(t.UnneededFiles, "imported file")+`; see "tamp unneeded"`)
+	}
+	if t.Importing {
+		g.row("import", `unfinished, so writers are refused; run "tamp import" again`)
+	}
 	if len(lastRow) > 0 {
 		g.row(lastRow...)
 	}

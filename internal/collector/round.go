@@ -67,7 +67,7 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 
 func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 	r.removals = append(r.removals, removal{Removal: rm, table: table})
-	r.files += len(rm.Paths)
+	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
 }
 
 // Outputs returns the live files that must be in the store, at their sizes, before their inputs go.

@@ -18,7 +18,7 @@ func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
 	fanIn := int(t.Spec().GetPolicy().GetFanIn())
 	d.runs = t.Around(h.Span(), pressureRuns(fanIn), d.runs)
 	stretch := t.freeAround(d.runs, h.Position)
-	if len(stretch) < 2 {
+	if len(stretch) < 2 || t.Spec().GetPolicy().GetOwnPlanner() {
 		t.removeFresh(h.Position)
 		return choice{}, false
 	}

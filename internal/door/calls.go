@@ -50,7 +50,7 @@ func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) 
 	} else if name := cmd.TableName(); name != "" {
 		call.Shard = catalog.ShardOf(name, shards)
 	} else {
-		call.Shard = catalog.ShardOfTableID(cmd.GetCollected().GetTable()) % shards
+		call.Shard = catalog.ShardOfTableID(cmd.TableID()) % shards
 	}
 	return call, nil
 }

@@ -18,6 +18,10 @@ http:
     - {selector: tamp.v1.Tamp.ListTables, get: /v1/tables}
     - {selector: tamp.v1.Tamp.ListJobs, get: /v1/jobs}
     - {selector: tamp.v1.Tamp.CancelJob, delete: "/v1/tables/{table}/jobs/{job}"}
+    - {selector: tamp.v1.Tamp.SubmitJob, post: "/v1/tables/{table}/jobs", body: "*"}
+    - {selector: tamp.v1.Tamp.Import, post: "/v1/tables/{table}/imports", body: "*"}
+    - {selector: tamp.v1.Tamp.ListUnneeded, get: /v1/unneeded}
+    - {selector: tamp.v1.Tamp.ReleaseUnneeded, post: /v1/unneeded/release, body: "*"}
     - {selector: tamp.v1.Tamp.CreateCredential, post: /v1/credentials, body: "*"}
     - {selector: tamp.v1.Tamp.RevokeCredential, delete: "/v1/credentials/{name}"}
     - {selector: tamp.v1.Tamp.ListCredentials, get: /v1/credentials}

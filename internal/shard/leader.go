@@ -115,7 +115,7 @@ func (l *leader) tableOf(cmd *wire.Command) uint64 {
 	if t := l.catalog.Table(cmd.TableName()); t != nil {
 		return t.ID()
 	}
-	return cmd.GetCollected().GetTable()
+	return cmd.TableID()
 }
 
 // backlog returns how many entries the waiting commands would fill.

@@ -30,8 +30,17 @@ func (x *Command) TableName() string {
 		return op.DropTable.GetTable()
 	case *Command_CancelJob:
 		return op.CancelJob.GetTable()
+	case *Command_Import:
+		return op.Import.GetTable()
+	case *Command_SubmitJob:
+		return op.SubmitJob.GetTable()
 	}
 	return ""
+}
+
+// TableID returns the table of a command that may be for a dropped one, or 0.
+func (x *Command) TableID() uint64 {
+	return max(x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId())
 }
 
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.

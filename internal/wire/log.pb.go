@@ -101,6 +101,10 @@ type Command struct {
 	//	*Command_DropTable
 	//	*Command_CancelJob
 	//	*Command_Configure
+	//	*Command_Import
+	//	*Command_ReservePaths
+	//	*Command_ReleaseUnneeded
+	//	*Command_SubmitJob
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -321,6 +325,42 @@ func (x *Command) GetConfigure() *v1.ConfigureRequest {
 	return nil
 }
 
+func (x *Command) GetImport() *v1.ImportRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReservePaths() *ReservePaths {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ReservePaths); ok {
+			return x.ReservePaths
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReleaseUnneeded() *v1.ReleaseUnneededRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ReleaseUnneeded); ok {
+			return x.ReleaseUnneeded
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSubmitJob() *v1.SubmitJobRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SubmitJob); ok {
+			return x.SubmitJob
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -407,6 +447,22 @@ type Command_Configure struct {
 	Configure *v1.ConfigureRequest `protobuf:"bytes,20,opt,name=configure,proto3,oneof"`
 }
 
+type Command_Import struct {
+	Import *v1.ImportRequest `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
+}
+
+type Command_ReservePaths struct {
+	ReservePaths *ReservePaths `protobuf:"bytes,31,opt,name=reserve_paths,json=reservePaths,proto3,oneof"`
+}
+
+type Command_ReleaseUnneeded struct {
+	ReleaseUnneeded *v1.ReleaseUnneededRequest `protobuf:"bytes,32,opt,name=release_unneeded,json=releaseUnneeded,proto3,oneof"`
+}
+
+type Command_SubmitJob struct {
+	SubmitJob *v1.SubmitJobRequest `protobuf:"bytes,33,opt,name=submit_job,json=submitJob,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Op() {}
 
 func (*Command_Renew) isCommand_Op() {}
@@ -444,6 +500,14 @@ func (*Command_DropTable) isCommand_Op() {}
 func (*Command_CancelJob) isCommand_Op() {}
 
 func (*Command_Configure) isCommand_Op() {}
+
+func (*Command_Import) isCommand_Op() {}
+
+func (*Command_ReservePaths) isCommand_Op() {}
+
+func (*Command_ReleaseUnneeded) isCommand_Op() {}
+
+func (*Command_SubmitJob) isCommand_Op() {}
 
 // Asks for one job for one poll. (session, call) is the claim's id.
 type Claim struct {
@@ -841,14 +905,68 @@ func (x *Reincarnate) GetIncarnation() uint32 {
 	return 0
 }
 
+// Sent to the first shard before an import into a table of another, so that no other table can have the paths.
+type ReservePaths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservePaths) Reset() {
+	*x = ReservePaths{}
+	mi := &file_internal_wire_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservePaths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservePaths) ProtoMessage() {}
+
+func (x *ReservePaths) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservePaths.ProtoReflect.Descriptor instead.
+func (*ReservePaths) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReservePaths) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *ReservePaths) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xd1\b\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xcd\n" +
+	"\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -873,7 +991,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"drop_table\x18\x12 \x01(\v2\x19.tamp.v1.DropTableRequestH\x00R\tdropTable\x12:\n" +
 	"\n" +
 	"cancel_job\x18\x13 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\tcancelJob\x129\n" +
-	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigureB\x04\n" +
+	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigure\x120\n" +
+	"\x06import\x18\x1e \x01(\v2\x16.tamp.v1.ImportRequestH\x00R\x06import\x12>\n" +
+	"\rreserve_paths\x18\x1f \x01(\v2\x17.tamp.wire.ReservePathsH\x00R\freservePaths\x12L\n" +
+	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
+	"\n" +
+	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
 	"\x02op\"_\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
@@ -903,7 +1026,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05freed\x18\x04 \x03(\x04R\x05freed\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"/\n" +
 	"\vReincarnate\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\aR\vincarnationB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\vincarnation\x18\x01 \x01(\aR\vincarnation\":\n" +
+	"\fReservePaths\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -917,7 +1043,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -927,48 +1053,56 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Narrow)(nil),                     // 5: tamp.wire.Narrow
 	(*Collected)(nil),                  // 6: tamp.wire.Collected
 	(*Reincarnate)(nil),                // 7: tamp.wire.Reincarnate
-	(*v1.CommitRequest)(nil),           // 8: tamp.v1.CommitRequest
-	(*v1.RenewRequest)(nil),            // 9: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 10: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 11: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 12: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 13: tamp.v1.DeclineRequest
-	(*v1.CreateCredentialRequest)(nil), // 14: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 15: tamp.v1.RevokeCredentialRequest
-	(*v1.CreateTableRequest)(nil),      // 16: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 17: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 18: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 19: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 20: tamp.v1.ConfigureRequest
-	(*v1.PollRequest)(nil),             // 21: tamp.v1.PollRequest
+	(*ReservePaths)(nil),               // 8: tamp.wire.ReservePaths
+	(*v1.CommitRequest)(nil),           // 9: tamp.v1.CommitRequest
+	(*v1.RenewRequest)(nil),            // 10: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 11: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 12: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 13: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
+	(*v1.CreateCredentialRequest)(nil), // 15: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 16: tamp.v1.RevokeCredentialRequest
+	(*v1.CreateTableRequest)(nil),      // 17: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 18: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 19: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 20: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 21: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 22: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 23: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 24: tamp.v1.SubmitJobRequest
+	(*v1.PollRequest)(nil),             // 25: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	8,  // 1: tamp.wire.Command.commit:type_name -> tamp.v1.CommitRequest
-	9,  // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	10, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	11, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	12, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	13, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	9,  // 1: tamp.wire.Command.commit:type_name -> tamp.v1.CommitRequest
+	10, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	11, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	12, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	13, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	14, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
 	2,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
 	3,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
 	4,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
 	5,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	6,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	7,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	14, // 13: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	15, // 14: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	16, // 15: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	17, // 16: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	18, // 17: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	19, // 18: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	20, // 19: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	21, // 20: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 13: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	16, // 14: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	17, // 15: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	18, // 16: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	19, // 17: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	20, // 18: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	21, // 19: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	22, // 20: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	8,  // 21: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	23, // 22: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	24, // 23: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	25, // 24: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -996,6 +1130,10 @@ func file_internal_wire_log_proto_init() {
 		(*Command_DropTable)(nil),
 		(*Command_CancelJob)(nil),
 		(*Command_Configure)(nil),
+		(*Command_Import)(nil),
+		(*Command_ReservePaths)(nil),
+		(*Command_ReleaseUnneeded)(nil),
+		(*Command_SubmitJob)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1003,7 +1141,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

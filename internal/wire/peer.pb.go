@@ -265,6 +265,8 @@ type Outcome struct {
 	Table         *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
 	Credential    *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
 	Settings      *v1.Settings   `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Present       []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Job           uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,20 @@ func (x *Outcome) GetSettings() *v1.Settings {
 	return nil
 }
 
+func (x *Outcome) GetPresent() []bool {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *Outcome) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -390,7 +406,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xf5\x02\n" +
+	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xa1\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -403,7 +419,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18( \x01(\v2\x13.tamp.v1.CredentialR\n" +
 	"credential\x12-\n" +
-	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettingsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x18\n" +
+	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
+	"\x03job\x18\x1f \x01(\x04R\x03jobB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once

@@ -73,20 +73,22 @@ func (LeaseKind) EnumDescriptor() ([]byte, []int) {
 
 // Comes first. Then come the tables, the jobs, the leases and the verdict pages.
 type CatalogHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Incarnations  []uint32               `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	Settings      *v1.Settings           `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	Credentials   *v1.CredentialList     `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	LastDueMs     int64                  `protobuf:"varint,5,opt,name=last_due_ms,json=lastDueMs,proto3" json:"last_due_ms,omitempty"`
-	LastJob       uint64                 `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
-	LastCounter   uint64                 `protobuf:"varint,7,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
-	Totals        *Totals                `protobuf:"bytes,8,opt,name=totals,proto3" json:"totals,omitempty"`
-	Tables        uint64                 `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
-	Jobs          uint64                 `protobuf:"varint,10,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	Leases        uint64                 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
-	VerdictPages  uint64                 `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnations []uint32               `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Settings     *v1.Settings           `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Credentials  *v1.CredentialList     `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	TimeMs       int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	LastDueMs    int64                  `protobuf:"varint,5,opt,name=last_due_ms,json=lastDueMs,proto3" json:"last_due_ms,omitempty"`
+	LastJob      uint64                 `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
+	LastCounter  uint64                 `protobuf:"varint,7,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
+	Totals       *Totals                `protobuf:"bytes,8,opt,name=totals,proto3" json:"totals,omitempty"`
+	Tables       uint64                 `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
+	Jobs         uint64                 `protobuf:"varint,10,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	Leases       uint64                 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
+	VerdictPages uint64                 `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
+	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
+	LedgerPages   uint64 `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *CatalogHeader) GetVerdictPages() uint64 {
 	return 0
 }
 
+func (x *CatalogHeader) GetLedgerPages() uint64 {
+	if x != nil {
+		return x.LedgerPages
+	}
+	return 0
+}
+
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommittedJobs uint64                 `protobuf:"varint,1,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
@@ -301,8 +310,12 @@ type TableHeader struct {
 	Collected      uint64                 `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	Held           []*HeldGarbage         `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
 	Revision       uint64                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If above 0, the records of unneeded objects and an empty string follow the garbage.
+	ImportedRuns  uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
+	Importing     bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
+	Released      uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -401,6 +414,27 @@ func (x *TableHeader) GetHeld() []*HeldGarbage {
 func (x *TableHeader) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *TableHeader) GetImportedRuns() uint64 {
+	if x != nil {
+		return x.ImportedRuns
+	}
+	return 0
+}
+
+func (x *TableHeader) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
+}
+
+func (x *TableHeader) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
 	}
 	return 0
 }
@@ -989,7 +1023,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xbe\x03\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xe1\x03\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1004,13 +1038,14 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x04jobs\x18\n" +
 	" \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12#\n" +
-	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\"\xc5\x01\n" +
+	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
+	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xf7\x02\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xd6\x03\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1022,7 +1057,10 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\tcollected\x18\b \x01(\x04R\tcollected\x12*\n" +
 	"\x04held\x18\t \x03(\v2\x16.tamp.wire.HeldGarbageR\x04held\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\":\n" +
+	" \x01(\x04R\brevision\x12#\n" +
+	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
+	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1a\n" +
+	"\breleased\x18  \x01(\x04R\breleased\":\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"=\n" +

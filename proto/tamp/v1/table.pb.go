@@ -83,8 +83,10 @@ type Policy struct {
 	QuietMs uint64 `protobuf:"varint,4,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// Ingest leases are refused while the backlog is above this. Default 250,000.
 	MaxBacklogRuns uint64 `protobuf:"varint,5,opt,name=max_backlog_runs,json=maxBacklogRuns,proto3" json:"max_backlog_runs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Tamp plans no jobs, and the engine submits its own.
+	OwnPlanner    *bool `protobuf:"varint,10,opt,name=own_planner,json=ownPlanner,proto3,oneof" json:"own_planner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -150,6 +152,13 @@ func (x *Policy) GetMaxBacklogRuns() uint64 {
 		return x.MaxBacklogRuns
 	}
 	return 0
+}
+
+func (x *Policy) GetOwnPlanner() bool {
+	if x != nil && x.OwnPlanner != nil {
+		return *x.OwnPlanner
+	}
+	return false
 }
 
 // The part of a table that its owner chooses.
@@ -254,7 +263,11 @@ type Table struct {
 	MergingPaused  bool   `protobuf:"varint,12,opt,name=merging_paused,json=mergingPaused,proto3" json:"merging_paused,omitempty"`
 	DeletingPaused bool   `protobuf:"varint,13,opt,name=deleting_paused,json=deletingPaused,proto3" json:"deleting_paused,omitempty"`
 	// Rises each time the policy or the pauses are set.
-	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	// An import has more to add, so ingests are refused.
+	Importing bool `protobuf:"varint,20,opt,name=importing,proto3" json:"importing,omitempty"`
+	// Imported objects that the table no longer needs. They stay until an operator releases them.
+	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +396,20 @@ func (x *Table) GetDeletingPaused() bool {
 func (x *Table) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Table) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
+}
+
+func (x *Table) GetUnneededFiles() uint64 {
+	if x != nil {
+		return x.UnneededFiles
 	}
 	return 0
 }
@@ -561,20 +588,24 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\xb6\x01\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\xec\x01\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
 	"\x11target_file_bytes\x18\x03 \x01(\x04R\x0ftargetFileBytes\x12\x19\n" +
 	"\bquiet_ms\x18\x04 \x01(\x04R\aquietMs\x12(\n" +
-	"\x10max_backlog_runs\x18\x05 \x01(\x04R\x0emaxBacklogRuns\"\xba\x01\n" +
+	"\x10max_backlog_runs\x18\x05 \x01(\x04R\x0emaxBacklogRuns\x12$\n" +
+	"\vown_planner\x18\n" +
+	" \x01(\bH\x00R\n" +
+	"ownPlanner\x88\x01\x01B\x0e\n" +
+	"\f_own_planner\"\xba\x01\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\x94\x03\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xd9\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -591,7 +622,9 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x04jobs\x18\v \x01(\x04R\x04jobs\x12%\n" +
 	"\x0emerging_paused\x18\f \x01(\bR\rmergingPaused\x12'\n" +
 	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"\xb2\x01\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\x12\x1c\n" +
+	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
+	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\"\xb2\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -649,6 +682,7 @@ func file_proto_tamp_v1_table_proto_init() {
 	if File_proto_tamp_v1_table_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

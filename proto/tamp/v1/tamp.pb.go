@@ -1590,7 +1590,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"Z\n" +
@@ -1703,8 +1703,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xe8\n" +
-	"\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xee\f\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -1722,7 +1721,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
 	"\bListJobs\x12\x18.tamp.v1.ListJobsRequest\x1a\x19.tamp.v1.ListJobsResponse\x126\n" +
-	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x12I\n" +
+	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x129\n" +
+	"\x06Import\x12\x16.tamp.v1.ImportRequest\x1a\x17.tamp.v1.ImportResponse\x12A\n" +
+	"\fListUnneeded\x12\x1c.tamp.v1.ListUnneededRequest\x1a\x11.tamp.v1.Unneeded0\x01\x12B\n" +
+	"\x0fReleaseUnneeded\x12\x1f.tamp.v1.ReleaseUnneededRequest\x1a\x0e.tamp.v1.Table\x12B\n" +
+	"\tSubmitJob\x12\x19.tamp.v1.SubmitJobRequest\x1a\x1a.tamp.v1.SubmitJobResponse\x12I\n" +
 	"\x10CreateCredential\x12 .tamp.v1.CreateCredentialRequest\x1a\x13.tamp.v1.Credential\x12I\n" +
 	"\x10RevokeCredential\x12 .tamp.v1.RevokeCredentialRequest\x1a\x13.tamp.v1.Credential\x12K\n" +
 	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x121\n" +
@@ -1788,13 +1791,20 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Job)(nil),                     // 38: tamp.v1.Job
 	(*Genesis)(nil),                 // 39: tamp.v1.Genesis
 	(*Settings)(nil),                // 40: tamp.v1.Settings
-	(*CreateCredentialRequest)(nil), // 41: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 42: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 43: tamp.v1.ListCredentialsRequest
-	(*Credential)(nil),              // 44: tamp.v1.Credential
-	(*CredentialList)(nil),          // 45: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 46: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 47: tamp.v1.ClusterStatus
+	(*ImportRequest)(nil),           // 41: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 42: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 43: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 44: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 45: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 46: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 47: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 48: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 49: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 50: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 51: tamp.v1.Credential
+	(*CredentialList)(nil),          // 52: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 53: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 54: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -1836,39 +1846,47 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	13, // 36: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	15, // 37: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	18, // 38: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	41, // 39: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	42, // 40: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	43, // 41: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	19, // 42: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	20, // 43: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	21, // 44: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	22, // 45: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	23, // 46: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 47: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	31, // 48: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	31, // 49: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	31, // 50: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	32, // 51: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	32, // 52: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	32, // 53: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 54: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 55: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	34, // 56: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	34, // 57: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	34, // 58: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	14, // 59: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	17, // 60: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	34, // 61: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	44, // 62: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	44, // 63: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	45, // 64: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	46, // 65: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	40, // 66: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	46, // 67: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	46, // 68: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	47, // 69: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	47, // [47:70] is the sub-list for method output_type
-	24, // [24:47] is the sub-list for method input_type
+	41, // 39: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	42, // 40: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	43, // 41: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	44, // 42: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	45, // 43: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	46, // 44: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	47, // 45: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	19, // 46: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	20, // 47: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	21, // 48: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	22, // 49: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	23, // 50: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 51: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	31, // 52: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	31, // 53: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	31, // 54: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	32, // 55: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	32, // 56: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	32, // 57: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 58: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 59: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	34, // 60: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	34, // 61: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	34, // 62: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	14, // 63: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	17, // 64: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	34, // 65: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	48, // 66: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	49, // 67: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	34, // 68: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	50, // 69: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	51, // 70: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	51, // 71: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	52, // 72: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	53, // 73: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	40, // 74: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	53, // 75: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	53, // 76: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	54, // 77: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	51, // [51:78] is the sub-list for method output_type
+	24, // [24:51] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1880,6 +1898,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_access_proto_init()
+	file_proto_tamp_v1_adopt_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_table_proto_init()

@@ -34,6 +34,10 @@ const (
 	Tamp_ListTables_FullMethodName       = "/tamp.v1.Tamp/ListTables"
 	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
 	Tamp_CancelJob_FullMethodName        = "/tamp.v1.Tamp/CancelJob"
+	Tamp_Import_FullMethodName           = "/tamp.v1.Tamp/Import"
+	Tamp_ListUnneeded_FullMethodName     = "/tamp.v1.Tamp/ListUnneeded"
+	Tamp_ReleaseUnneeded_FullMethodName  = "/tamp.v1.Tamp/ReleaseUnneeded"
+	Tamp_SubmitJob_FullMethodName        = "/tamp.v1.Tamp/SubmitJob"
 	Tamp_CreateCredential_FullMethodName = "/tamp.v1.Tamp/CreateCredential"
 	Tamp_RevokeCredential_FullMethodName = "/tamp.v1.Tamp/RevokeCredential"
 	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
@@ -72,6 +76,10 @@ type TampClient interface {
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Table, error)
+	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
+	ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error)
+	ReleaseUnneeded(ctx context.Context, in *ReleaseUnneededRequest, opts ...grpc.CallOption) (*Table, error)
+	SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error)
 	// Succeeds if this very credential exists, so a retry is safe.
 	CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
@@ -265,6 +273,55 @@ func (c *tampClient) CancelJob(ctx context.Context, in *CancelJobRequest, opts .
 	return out, nil
 }
 
+func (c *tampClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportResponse)
+	err := c.cc.Invoke(ctx, Tamp_Import_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[3], Tamp_ListUnneeded_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListUnneededRequest, Unneeded]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_ListUnneededClient = grpc.ServerStreamingClient[Unneeded]
+
+func (c *tampClient) ReleaseUnneeded(ctx context.Context, in *ReleaseUnneededRequest, opts ...grpc.CallOption) (*Table, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Table)
+	err := c.cc.Invoke(ctx, Tamp_ReleaseUnneeded_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubmitJobResponse)
+	err := c.cc.Invoke(ctx, Tamp_SubmitJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Credential)
@@ -373,6 +430,10 @@ type TampServer interface {
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(context.Context, *CancelJobRequest) (*Table, error)
+	Import(context.Context, *ImportRequest) (*ImportResponse, error)
+	ListUnneeded(*ListUnneededRequest, grpc.ServerStreamingServer[Unneeded]) error
+	ReleaseUnneeded(context.Context, *ReleaseUnneededRequest) (*Table, error)
+	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// Succeeds if this very credential exists, so a retry is safe.
 	CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error)
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
@@ -439,6 +500,18 @@ func (UnimplementedTampServer) ListJobs(context.Context, *ListJobsRequest) (*Lis
 }
 func (UnimplementedTampServer) CancelJob(context.Context, *CancelJobRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelJob not implemented")
+}
+func (UnimplementedTampServer) Import(context.Context, *ImportRequest) (*ImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Import not implemented")
+}
+func (UnimplementedTampServer) ListUnneeded(*ListUnneededRequest, grpc.ServerStreamingServer[Unneeded]) error {
+	return status.Error(codes.Unimplemented, "method ListUnneeded not implemented")
+}
+func (UnimplementedTampServer) ReleaseUnneeded(context.Context, *ReleaseUnneededRequest) (*Table, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseUnneeded not implemented")
+}
+func (UnimplementedTampServer) SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitJob not implemented")
 }
 func (UnimplementedTampServer) CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateCredential not implemented")
@@ -730,6 +803,71 @@ func _Tamp_CancelJob_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_Import_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).Import(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_Import_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).Import(ctx, req.(*ImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_ListUnneeded_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListUnneededRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TampServer).ListUnneeded(m, &grpc.GenericServerStream[ListUnneededRequest, Unneeded]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_ListUnneededServer = grpc.ServerStreamingServer[Unneeded]
+
+func _Tamp_ReleaseUnneeded_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseUnneededRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ReleaseUnneeded(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ReleaseUnneeded_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ReleaseUnneeded(ctx, req.(*ReleaseUnneededRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_SubmitJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).SubmitJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_SubmitJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).SubmitJob(ctx, req.(*SubmitJobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_CreateCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateCredentialRequest)
 	if err := dec(in); err != nil {
@@ -930,6 +1068,18 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Tamp_CancelJob_Handler,
 		},
 		{
+			MethodName: "Import",
+			Handler:    _Tamp_Import_Handler,
+		},
+		{
+			MethodName: "ReleaseUnneeded",
+			Handler:    _Tamp_ReleaseUnneeded_Handler,
+		},
+		{
+			MethodName: "SubmitJob",
+			Handler:    _Tamp_SubmitJob_Handler,
+		},
+		{
 			MethodName: "CreateCredential",
 			Handler:    _Tamp_CreateCredential_Handler,
 		},
@@ -977,6 +1127,11 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListTables",
 			Handler:       _Tamp_ListTables_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListUnneeded",
+			Handler:       _Tamp_ListUnneeded_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -1,0 +1,195 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// No token has counter 0, so such an origin marks files whose name is their whole path.
+var (
+	imported = origin{}
+	// Only in garbage: an operator has allowed these to be deleted.
+	released = origin{incarnation: 1}
+)
+
+// imports is a table's state that only imports give it.
+type imports struct {
+	importedRuns uint64
+	importing    bool
+	// Garbage records that were collected, cut down to their imported objects.
+	unneeded garbageLog
+}
+
+func checkImport(req *tampv1.ImportRequest) error {
+	if req.GetId() == 0 && !req.GetDryRun() {
+		return errors.New("the import lacks the table's id")
+	}
+	paths := map[string]bool{}
+	for _, run := range req.GetRuns() {
+		if err := CheckImportedRun(run); err != nil {
+			return err
+		}
+		for _, f := range run.GetFiles() {
+			if paths[f.GetPath()] {
+				return fmt.Errorf("%q is given twice", f.GetPath())
+			}
+			paths[f.GetPath()] = true
+		}
+	}
+	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of files", len(paths), maxCommitFiles))
+}
+
+// CheckImportedRun reports why no table could import a run.
+func CheckImportedRun(run *tampv1.Run) error {
+	files := run.GetFiles()
+	if len(files) == 0 {
+		return errors.New("a run has no files")
+	}
+	for i, f := range files {
+		if err := cmp.Or(checkFile(f), checkForeignPath(f.GetPath()), checkInRun(files, i)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkText("a partition", run.GetPartition(), maxLabelBytes), atMost("the number of a run's files", len(files), maxCommitFiles),
+		atMost("the size of a run's metadata", run.SizeVT(), MaxCommandBytes-2*maxLabelBytes))
+}
+
+// checkForeignPath refuses a path that a store backed by folders could take for another.
+func checkForeignPath(path string) error {
+	for part := range strings.SplitSeq(path, "/") {
+		if part == "" || part == "." || part == ".." || strings.ContainsFunc(part, unicode.IsControl) {
+			return fmt.Errorf("the path %q must be an object's key in the bucket, such as data/a.sst, with no empty, '.' or '..' part and no control character", path)
+		}
+	}
+	return nil
+}
+
+// CheckOutsideRoot refuses a run with a path that is Tamp's own to name and to delete.
+func CheckOutsideRoot(root string, run *tampv1.Run) error {
+	for _, f := range run.GetFiles() {
+		if rest, ok := strings.CutPrefix(f.GetPath(), root); ok && strings.HasPrefix(rest, "/") {
+			return fmt.Errorf("%q is under this cluster's root, %q, where only Tamp names objects: move it, or use a cluster with another root", f.GetPath(), root)
+		}
+	}
+	return nil
+}
+
+// JudgeImport returns the refusal that an import would get, or else which of its runs are present.
+func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
+	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
+	t := c.byName[req.GetTable()]
+	if req.GetId() == 0 && req.GetDryRun() {
+		t = &Table{}
+	} else if t == nil || t.table != req.GetId() {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+	} else {
+		outcome.Table = t.Info()
+	}
+	for i, run := range req.GetRuns() {
+		if err := CheckOutsideRoot(c.settings.GetRoot(), run); err != nil {
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+		}
+		for _, f := range run.GetFiles() {
+			e, ok := c.ledger.get(f.GetPath())
+			if !ok || outcome.Present[i] {
+				continue
+			}
+			if e.table != t.table {
+				return c.importedElsewhere(f.GetPath(), e.table)
+			}
+			if outcome.Present[i] = e == c.entryOf(t, run); !outcome.Present[i] {
+				return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
+			}
+		}
+		if !outcome.Present[i] && t.lastPosition != t.importedRuns {
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
+		}
+	}
+	return outcome
+}
+
+func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
+	return ledgerEntry{t.table, c.fingerprint(&tampv1.CommitRequest{Runs: []*tampv1.Run{run}})}
+}
+
+// importRuns neither pauses nor blocks a table unless it adds a run, so a delayed retry undoes no resume.
+func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
+	outcome := c.JudgeImport(req)
+	if outcome.GetRefusal() != nil || req.GetDryRun() {
+		return outcome
+	}
+	t := c.tables[req.GetId()]
+	c.touch(t)
+	var fresh []*tampv1.Run
+	for i, run := range req.GetRuns() {
+		if !outcome.GetPresent()[i] {
+			fresh = append(fresh, run)
+			e := c.entryOf(t, run)
+			for _, f := range run.GetFiles() {
+				c.ledger.set(f.GetPath(), e)
+			}
+		}
+	}
+	if len(fresh) > 0 && !t.mergingPaused {
+		t.mergingPaused = true
+		t.revision++
+		c.tableChanged(t)
+	}
+	t.importing = req.GetMore() && (t.importing || len(fresh) > 0)
+	t.importedRuns += uint64(len(fresh))
+	c.addRuns(t, fresh, imported, 0)
+	outcome.Table = t.Info()
+	return outcome
+}
+
+func (s *imports) write(w *snapshotWriter) {
+	if s.importedRuns > 0 {
+		for _, body := range s.unneeded.records {
+			w.string(body)
+		}
+		w.string("")
+	}
+}
+
+func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
+	t.importedRuns, t.importing = h.GetImportedRuns(), h.GetImporting()
+	t.unneeded.collected, t.unneeded.last = h.GetReleased(), h.GetReleased()
+	if t.importedRuns > 0 {
+		for body := r.item(); len(body) > 0; body = r.item() {
+			c.shelve(t, string(body))
+		}
+	}
+}
+
+// checkImports is given the paths that are live or garbage.
+func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
+	if files, _ := t.unneeded.measure(); files != t.unneeded.files {
+		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.files)
+	}
+	if _, indexed := c.shelving.Get(t.table); indexed != (t.unneeded.files > 0) {
+		return errors.New("the index of tables with unneeded files is wrong about it")
+	}
+	for _, body := range t.unneeded.records {
+		for _, path := range parseGarbage(body).files {
+			if known[path] {
+				return fmt.Errorf("%s is unneeded, and also live or garbage", path)
+			}
+		}
+	}
+	for from, path := range t.known {
+		if from.counter == 0 {
+			if e, _ := c.ledger.get(path); e.table != t.table {
+				return fmt.Errorf("%s is imported, but the ledger gives it to table %d", path, e.table)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Submitted jobs exist before any slot is free, so they need bounds of their own.
+const (
+	maxTableJobs       = 10_000
+	maxWaitingJobs     = 100_000 // In a shard.
+	submitRetryAfterMs = 500
+)
+
+func checkSubmission(req *tampv1.SubmitJobRequest) error {
+	inputs := req.GetInputs()
+	if len(inputs) == 0 {
+		return errors.New("the job has no inputs")
+	}
+	for i, run := range inputs {
+		switch {
+		case len(run.GetFiles()) == 0 || run.GetPosition() == 0:
+			return errors.New("an input lacks its position or its first file: give runs as a listing has them")
+		case cellOf(run) != cellOf(inputs[0]):
+			return errors.New("the inputs are of more than one cell, and no merge crosses cells")
+		case i > 0 && run.GetPosition() <= inputs[i-1].GetPosition():
+			return errors.New("the inputs' positions do not rise: give each run once, oldest first")
+		}
+	}
+	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of inputs", len(inputs), maxFanIn))
+}
+
+func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
+	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
+	t := c.byName[req.GetTable()]
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	if !t.spec.GetPolicy().GetOwnPlanner() {
+		return Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
+	}
+	var (
+		positions []uint64
+		size      int
+		holder    *Job
+	)
+	for _, input := range req.GetInputs() {
+		// A job's output takes the position of an input, so a position alone does not name a run.
+		at, path := Place{cellOf(input), input.GetPosition()}.Span(), input.GetFiles()[0].GetPath()
+		if c.runs = t.runs.around(at, 0, c.runs); len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
+			return Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
+		}
+		positions, size = append(positions, at.First), size+len(c.runs[0].record)
+		if holder == nil && t.reserved.Has(at.First) {
+			holder = t.jobList[slices.IndexFunc(t.jobList, func(j *Job) bool { return slices.Contains(j.positions, at.First) })]
+		}
+	}
+	switch {
+	case holder != nil && slices.Equal(holder.positions, positions):
+		return &wire.Outcome{Job: holder.ID}
+	case holder != nil:
+		return Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
+	case size > maxJobPackedBytes:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, maxJobPackedBytes)
+	case t.jobs >= maxTableJobs || len(c.waiting) >= maxWaitingJobs:
+		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the table has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
+			t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
+		refusal.Refusal.RetryAfterMs = submitRetryAfterMs
+		return refusal
+	}
+	j := c.reserve(t, c.lastJob+1, cellOf(req.GetInputs()[0]), positions)
+	if j == nil {
+		return Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
+	}
+	c.wait(j)
+	return &wire.Outcome{Job: j.ID}
+}
+
+// holds reports whether one of a run's files has a path.
+func (f folder) holds(run *Run, path string) bool {
+	for file := range run.files() {
+		if strings.HasSuffix(path, file.name) && f.path(run.origin(), file.name) == path {
+			return true
+		}
+	}
+	return false
+}

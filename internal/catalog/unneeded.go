@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An imported object that leaves its table takes the way of any garbage, but the collector is not
+// given its path. So it becomes unneeded just when a file of Tamp's own would have been deleted.
+// A release makes it garbage again, and this time the collector deletes it.
+
+// shelve keeps the imported objects of a garbage record that was collected.
+func (c *Catalog) shelve(t *Table, body string) {
+	if t.importedRuns == 0 {
+		return
+	}
+	record, before := parseGarbage(body), t.unneeded.files
+	c.buf = append(c.buf[:0], body[:len(body)-len(record.names)]...)
+	for from, path := range record.files {
+		if from == imported {
+			c.buf = appendString(appendOrigin(c.buf, from), path)
+			t.unneeded.files++
+		}
+	}
+	if t.unneeded.files > before {
+		c.buf = frame(c.buf, 0)
+		t.unneeded.append(c.buf)
+		c.shelving.Set(t.table, t)
+	}
+}
+
+// releaseUnneeded keeps each record's output, which may have gone missing since it was checked.
+func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
+	t := c.tables[req.GetId()]
+	if t == nil {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
+	}
+	if req.GetThrough() > t.unneeded.last {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
+	}
+	c.touch(t)
+	t.unneeded.trim(req.GetThrough(), func(_ uint64, body string) {
+		record := parseGarbage(body)
+		b := c.beginGarbage(record.output, record.from)
+		for _, path := range record.files {
+			b = appendString(appendOrigin(b, released), path)
+			t.unneeded.files--
+			t.garbage.files++
+			c.gauges.garbage++
+		}
+		c.endGarbage(t, b)
+	})
+	if t.unneeded.files == 0 {
+		c.shelving.Delete(t.table)
+	}
+	return &wire.Outcome{Table: t.Info()}
+}
+
+// WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
+func (c *Catalog) WithUnneeded(after uint64) func(yield func(*Table) bool) {
+	return func(yield func(*Table) bool) {
+		c.shelving.Ascend(after+1, func(_ uint64, t *Table) bool { return yield(t) })
+	}
+}
+
+// Unneeded yields the table's unneeded objects, oldest first, in parts of about so many bytes.
+func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool) {
+	return func(yield func(*tampv1.Unneeded) bool) {
+		var paths []string
+		size := 0
+		for number, body := range im.unneeded.records {
+			for _, path := range parseGarbage(body).files {
+				paths = append(paths, path)
+			}
+			if size += len(body); size >= partBytes || number == im.unneeded.last {
+				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: im.table, Dropped: im.dropped, Paths: paths, Through: number}) {
+					return
+				}
+				paths, size = nil, 0
+			}
+		}
+	}
+}

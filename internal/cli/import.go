@@ -1,0 +1,250 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A batch holds a shard's loop for a few milliseconds, so other tables hardly notice an import.
+	importBatchFiles = 2000
+	importBatchBytes = 512 << 10
+	// Tables at once. A table's batches go in order, and small ones share log entries.
+	parallelImports = 16
+	parallelStats   = 32
+)
+
+type importCmd struct {
+	Manifest   string `arg:"" help:"A JSON Lines file, or - for standard input."`
+	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
+	CheckStore bool   `help:"Also check that each object is in the store at its size. It takes a request for each."`
+	connectFlags
+}
+
+func (*importCmd) Help() string {
+	return `Each line is a table's spec, or a run. Give a cell's runs oldest first.
+
+  {"spec":{"name":"events","format":"sstable"}}
+  {"table":"events","partition":"eu","window":0,"files":[{"path":"old/1.sst",
+    "bytes":4096,"rows":80,"min_key_text":"a","max_key_text":"m"}]}
+
+Nothing changes unless the whole manifest is sound. If an import is interrupted, run it again. A path is imported once, for ever. The tables' merging is left paused.`
+}
+
+// An importing is one table's part of an import.
+type importing struct {
+	*manifest.Table
+	id    uint64         // 0 if the table is yet to be made.
+	fresh []manifest.Run // Those that are not yet imported.
+}
+
+func filesIn(runs []manifest.Run) (files int) {
+	for _, run := range runs {
+		files += run.Files
+	}
+	return files
+}
+
+func (c *importCmd) Run(ctx context.Context, out *console) error {
+	return c.stream(ctx, func(conn *connection) error {
+		var all, fresh int
+		tables, err := c.read(out, conn)
+		for _, t := range tables {
+			all += filesIn(t.Runs)
+		}
+		if err == nil {
+			err = eachTable(ctx, conn, tables, newProgressBar(out.stderr, "checked", all), (*importing).judge)
+		}
+		for _, t := range tables {
+			fresh += filesIn(t.fresh)
+		}
+		if err == nil && c.CheckStore {
+			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "found in the store", fresh))
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		summary := fmt.Sprintf("%s into %s", plural(fresh, "file"), plural(len(tables), "table"))
+		if fresh < all {
+			summary += fmt.Sprintf("; %s had been imported before", count(all-fresh))
+		}
+		if c.DryRun {
+			fmt.Fprintf(out.stdout, "The manifest is sound. Would import %s.\n", summary)
+			return nil
+		}
+		if err := eachTable(ctx, conn, tables, newProgressBar(out.stderr, "imported", fresh), (*importing).send); err != nil {
+			return fmt.Errorf("%w\nPart of the manifest may be imported. Run the same command again to go on", err)
+		}
+		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
+		if fresh > 0 {
+			fmt.Fprintln(out.stdout, `Merging is paused. Check the tables with "tamp verify", then start it with "tamp resume".`)
+		}
+		return nil
+	})
+}
+
+func (c *importCmd) read(out *console, conn *connection) ([]*importing, error) {
+	from := out.stdin
+	if c.Manifest != "-" {
+		file, err := os.Open(c.Manifest)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	read, err := manifest.Read(from, conn.node.GetSettings().GetRoot())
+	if err == nil && len(read) == 0 {
+		err = errors.New("the manifest names no table")
+	}
+	tables := make([]*importing, len(read))
+	for i, t := range read {
+		tables[i] = &importing{Table: t}
+	}
+	return tables, err
+}
+
+func eachTable(ctx context.Context, conn *connection, tables []*importing, bar *progressBar,
+	do func(*importing, context.Context, *connection, *progressBar) error,
+) error {
+	defer bar.end()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelImports)
+	for _, t := range tables {
+		group.Go(func() error { return do(t, ctx, conn, bar) })
+	}
+	return group.Wait()
+}
+
+// judge finds the runs that are left to import, and any reason why they cannot be.
+func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBar) error {
+	if err := t.find(ctx, conn); err != nil {
+		return fmt.Errorf("line %d: %w", t.Line, err)
+	}
+	firstFresh := map[catalog.Cell]int{}
+	return t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
+		for i, run := range runs {
+			cell := catalog.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
+			switch line := firstFresh[cell]; {
+			case present[i] && line != 0:
+				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
+			case !present[i]:
+				firstFresh[cell], t.fresh = batch[i].Line, append(t.fresh, batch[i])
+			}
+		}
+		bar.add(filesIn(batch))
+		return nil
+	})
+}
+
+// find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.
+func (t *importing) find(ctx context.Context, conn *connection) error {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(ctx, t.Name)
+	missing := client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+	switch has := table.GetSpec(); {
+	case missing && t.Spec == nil:
+		return fmt.Errorf(`there is no table %q: make it, or add a line {"spec":{"name":…,"format":…}}`, t.Name)
+	case missing:
+		if f, notBuiltIn := formatOf(t.Spec); notBuiltIn == nil {
+			_, err = f.Codec(t.Spec)
+			return err
+		}
+		return nil
+	case err == nil && t.Spec != nil &&
+		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || has.GetFormatOptions() != t.Spec.GetFormatOptions()):
+		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
+	}
+	t.id = table.GetId()
+	return err
+}
+
+func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar) error {
+	if t.id == 0 {
+		ctx, cancel := conn.bound(ctx)
+		defer cancel()
+		table, err := conn.CreateTable(ctx, t.Spec)
+		if err != nil {
+			return err
+		}
+		t.id = table.GetId()
+	}
+	return t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
+		bar.add(filesIn(batch))
+		return nil
+	})
+}
+
+// inBatches sends at least one request, since even an empty one ends an unfinished import.
+func (t *importing) inBatches(ctx context.Context, conn *connection, left []manifest.Run, dryRun bool,
+	answered func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error,
+) error {
+	for more := true; more; more = len(left) > 0 {
+		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun}
+		files, size := 0, 0
+		for i, run := range left {
+			if files, size = files+run.Files, size+run.Size(); i > 0 && (files > importBatchFiles || size > importBatchBytes) {
+				break
+			}
+			request.Runs = append(request.Runs, run.Decode())
+		}
+		batch := left[:len(request.Runs)]
+		left = left[len(batch):]
+		request.More = len(left) > 0
+		ctx, cancel := conn.bound(ctx)
+		response, err := conn.Import(ctx, request)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+		if err := answered(batch, request.Runs, response.GetPresent()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkObjects(ctx context.Context, conn *connection, tables []*importing, bar *progressBar) error {
+	defer bar.end()
+	store, err := openStore(conn.node)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	group, checking := errgroup.WithContext(ctx)
+	group.SetLimit(parallelStats)
+	for _, t := range tables {
+		for _, run := range t.fresh {
+			for _, f := range run.Decode().GetFiles() {
+				if checking.Err() != nil {
+					return cmp.Or(group.Wait(), ctx.Err())
+				}
+				group.Go(func() error {
+					switch size, err := store.Stat(checking, f.GetPath()); {
+					case errors.Is(err, fs.ErrNotExist):
+						return fmt.Errorf("line %d: %q is not in the store", run.Line, f.GetPath())
+					case err != nil:
+						return err
+					case uint64(size) != f.GetBytes():
+						return fmt.Errorf("line %d: %q has %d bytes in the store, not %d", run.Line, f.GetPath(), size, f.GetBytes())
+					}
+					bar.add(1)
+					return nil
+				})
+			}
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/mattn/go-isatty"
+)
+
+const (
+	barWidth = 30
+	// Off a terminal each step is a line, so there are few.
+	loggedSteps, drawnSteps = 5, 1000
+	// Less work than this is over before a bar could be read.
+	minBarTotal = 1000
+)
+
+// A progressBar counts files. It is safe for concurrent use.
+type progressBar struct {
+	out         io.Writer
+	what        string
+	total       int
+	terminal    bool
+	mu          sync.Mutex
+	done, shown int
+}
+
+func newProgressBar(out io.Writer, what string, total int) *progressBar {
+	file, ok := out.(*os.File)
+	return &progressBar{out: out, what: what, total: total, terminal: ok && isatty.IsTerminal(file.Fd())}
+}
+
+func (b *progressBar) add(n int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.done += n
+	steps, layout := loggedSteps, "%s\n"
+	if b.terminal {
+		steps, layout = drawnSteps, "\r%s"
+	}
+	if b.total >= minBarTotal && b.done*steps/b.total > b.shown {
+		b.shown = b.done * steps / b.total
+		bar := strings.Repeat("#", b.done*barWidth/b.total)
+		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, count(b.done), count(b.total), b.what))
+	}
+}
+
+func (b *progressBar) end() {
+	if b.terminal && b.shown > 0 {
+		fmt.Fprintln(b.out)
+	}
+}
