@@ -32,8 +32,12 @@ type sized[T any] struct {
 	bytes int
 }
 
-// A queue that grew beyond this in a burst is not kept for reuse.
-const maxSpareItems = 1024
+const (
+	// A table's commands apply faster side by side.
+	turnItems = 32
+	// A queue that grew beyond this in a burst is not kept for reuse.
+	maxSpareItems = 1024
+)
 
 // Size returns how much is waiting.
 func (b *Batcher[T]) Size() Size { return b.size }
@@ -63,17 +67,19 @@ func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
 	b.size.Bytes += bytes
 }
 
-// Cut appends items to batch, one from each table in turn, until they reach the limit.
+// Cut appends items to batch, a few from each table in turn, until they reach the limit.
 func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	for taken := (Size{}); len(b.turns) > 0 && !taken.Reaches(limit); {
 		q := b.turns[0]
 		b.turns = b.turns[1:]
-		first := q.items[q.next]
-		q.items[q.next] = sized[T]{}
-		batch = append(batch, first.item)
-		taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
-		b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
-		if q.next++; q.next < len(q.items) {
+		for end := min(len(q.items), q.next+turnItems); q.next < end && !taken.Reaches(limit); q.next++ {
+			first := q.items[q.next]
+			q.items[q.next] = sized[T]{}
+			batch = append(batch, first.item)
+			taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
+			b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
+		}
+		if q.next < len(q.items) {
 			b.turns = append(b.turns, q)
 			continue
 		}

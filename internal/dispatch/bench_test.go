@@ -47,7 +47,7 @@ func BenchmarkJob(b *testing.B) {
 		entry := &wire.Entry{Commands: running[turn%2]}
 		for range perEntry {
 			claim.Call++
-			if g := r.Plan(claim); g != nil {
+			if g := r.Plan(claim, perEntry); g != nil {
 				entry.Commands = append(entry.Commands, &wire.Command{Op: &wire.Command_Grant{Grant: g}})
 			}
 		}

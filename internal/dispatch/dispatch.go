@@ -37,8 +37,9 @@ type Dispatcher struct {
 
 // A format holds the tables that may have work for the workers that can merge it.
 type format struct {
-	name  string
-	turns []*table // Next first. Taking turns is how tables share workers.
+	name    string
+	turns   []*table // Next first. Taking turns is how tables share workers.
+	granted int      // To the first of them, in this turn.
 	// Hints, due retries and tentative grants: a rough count of the jobs that there are.
 	chances, tentative int
 }
@@ -138,13 +139,14 @@ func (d *Dispatcher) next(f *format) (choice, bool) {
 			}
 			d.misses++
 		}
-		f.turns, t.queued = f.turns[1:], false
+		f.turns, f.granted, t.queued = f.turns[1:], 0, false
 	}
 	return choice{}, false
 }
 
 // Plan returns a grant for a claim, or nil. Its inputs count as reserved until Settle.
-func (d *Dispatcher) Plan(claim *wire.Claim) *wire.Grant {
+// The claim is one of a batch of the given size.
+func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	names := claim.GetPoll().GetFormats()
 	d.turn++
 	for n := range names {
@@ -158,7 +160,9 @@ func (d *Dispatcher) Plan(claim *wire.Claim) *wire.Grant {
 			continue
 		}
 		t := f.turns[0]
-		f.turns = append(f.turns[1:], t)
+		if f.granted++; f.granted >= turnLength(batch) {
+			f.turns, f.granted = append(f.turns[1:], t), 0
+		}
 		f.tentative++
 		g := &wire.Grant{
 			Table: t.ID(), Job: c.job, Session: claim.GetSession(), Call: claim.GetCall(),
@@ -173,6 +177,10 @@ func (d *Dispatcher) Plan(claim *wire.Claim) *wire.Grant {
 	}
 	return nil
 }
+
+// turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
+// cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
+func turnLength(batch int) int { return min(1+batch/8, 32) }
 
 func (t *table) take(c choice, g *wire.Grant) {
 	g.Partition, g.Window, g.Positions = c.hint.Partition, c.hint.Window, make([]uint64, len(c.inputs))

@@ -62,7 +62,7 @@ func (r *rig) ingest(table string, window int64, sizes ...uint64) {
 func (r *rig) plan(worker string) *wire.Grant {
 	r.calls++
 	r.SetTime(r.now)
-	return r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker}})
+	return r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker}}, 1)
 }
 
 func (r *rig) grant(g *wire.Grant) *wire.Outcome {

@@ -169,7 +169,7 @@ func (l *leader) appendGrants(requests []request) []request {
 		}
 		var grant *wire.Grant
 		if !throttled {
-			grant = l.dispatcher.Plan(claim)
+			grant = l.dispatcher.Plan(claim, n)
 		}
 		if grant == nil {
 			l.answer(r, catalog.NoJob())
