@@ -112,8 +112,10 @@ func faultNode(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // ports sets PORT to the first of four free ports in a row, and A1 to A4 to their addresses.
+// Given a letter, it uses that in place of A.
 // They lie below the range from which the kernel hands out free ports.
-func pickPorts(ts *testscript.TestScript, _ bool, _ []string) {
+func pickPorts(ts *testscript.TestScript, _ bool, args []string) {
+	letter := append(args, "A")[0]
 	const n = 4
 	for range 100 {
 		first := 10000 + (n+1)*rand.IntN(4000)
@@ -122,7 +124,7 @@ func pickPorts(ts *testscript.TestScript, _ bool, _ []string) {
 			address := fmt.Sprintf("127.0.0.1:%d", first+i)
 			if listener, err := net.Listen("tcp", address); err == nil {
 				listeners = append(listeners, listener)
-				ts.Setenv(fmt.Sprintf("A%d", i+1), address)
+				ts.Setenv(fmt.Sprint(letter, i+1), address)
 			}
 		}
 		if len(listeners) > n {

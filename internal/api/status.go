@@ -58,7 +58,7 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.StatusRequest) *tampv1.MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, memberPatience)
 	defer cancel()
-	member := &tampv1.MemberStatus{Name: m.Name, Address: m.Address}
+	member := &tampv1.MemberStatus{Name: m.Name, Address: s.node.Address(m.Id)}
 	var err error
 	if m.Id == s.node.ID() {
 		member.Status, err = s.Status(ctx, req)

@@ -159,6 +159,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 
 func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
 	next := overlay(c.settings, changes)
+	next.Blocked = cmp.Or(changes.GetBlocked(), c.settings.GetBlocked()) // An overlay would join the lists.
 	// Every stored path rests on these. The endpoint may move.
 	if next.GetRoot() != c.settings.GetRoot() || next.GetStore().GetBucket() != c.settings.GetStore().GetBucket() ||
 		(next.GetStore().GetEndpoint() == "") != (c.settings.GetStore().GetEndpoint() == "") {

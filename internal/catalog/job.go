@@ -55,7 +55,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return earlier
 	}
 	t := c.tables[g.GetTable()]
-	if t == nil || !t.Merging() {
+	if t == nil || !t.Merging() || Blocked(c.settings, g.GetBuild()) {
 		return NoJob()
 	}
 	var j *Job

@@ -36,6 +36,7 @@ type commands struct {
 	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog, or why a table is not merging."`
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
+	Build      buildCmd      `cmd:"" group:"Operate" help:"Block or unblock a build of the worker."`
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
 	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`
 

@@ -92,5 +92,8 @@ func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
 	g.row("store-region", cmp.Or(s.GetStore().GetRegion(), "-"))
 	g.row("bucket", cmp.Or(s.GetStore().GetBucket(), "-"))
 	g.row("root", s.GetRoot())
+	for _, build := range s.GetBlocked().GetBuilds() {
+		g.row("blocked-build", build)
+	}
 	return g.flush()
 }

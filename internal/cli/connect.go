@@ -117,6 +117,7 @@ type connectFlags struct {
 // connection is a client, and the view of the node that answered first.
 type connection struct {
 	*client.Client
+	address string
 	node    *tampv1.NodeStatus
 	timeout time.Duration
 }
@@ -134,11 +135,11 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 		return err
 	}
 	defer cl.Close()
-	_, node, err := findMember(ctx, cl, nodes)
+	address, node, err := findMember(ctx, cl, nodes)
 	if err != nil {
 		return err
 	}
-	err = do(&connection{Client: cl, node: node, timeout: f.Timeout})
+	err = do(&connection{Client: cl, address: address, node: node, timeout: f.Timeout})
 	switch {
 	case ctx.Err() == nil && errors.Is(err, client.ErrUnknown):
 		return fmt.Errorf("%w\nSee \"tamp status\", or wait longer with --timeout", err)

@@ -9,6 +9,7 @@ import (
 
 type jobsCmd struct {
 	List   jobsListCmd   `cmd:"" default:"withargs" help:"List jobs that are running, waiting to retry or quarantined. This is the default."`
+	Retry  jobsRetryCmd  `cmd:"" help:"Cancel every job that has failed or is quarantined, so that its inputs are planned anew at once."`
 	Cancel jobsCancelCmd `cmd:"" help:"End a job and free its inputs, quarantined ones too. They will be planned anew."`
 }
 
@@ -36,13 +37,13 @@ func (c *jobsListCmd) Run(ctx context.Context, out *console) error {
 			fmt.Fprintln(out.stderr, `No jobs found. A job exists from its grant to its commit; "tamp status" shows the backlog.`)
 			return nil
 		}
-		g := newGrid(out.stdout, "TABLE", "JOB", "STATE", "INPUTS", "ATTEMPT", "WORKER", "FAILURES", "LAST FAILURE")
+		g := newGrid(out.stdout, "TABLE", "JOB", "STATE", "INPUTS", "ATTEMPT", "WORKER", "BUILD", "FAILURES", "LAST FAILURE")
 		for _, j := range list.Jobs {
 			failure := j.LastFailure
 			if j.BadPath != "" {
 				failure = "bad file " + j.BadPath + ": " + failure
 			}
-			g.row(j.Table, j.Job.GetId(), enumWord(j.State, "JOB_STATE_"), len(j.Job.GetInputs()), j.Job.GetAttempt(), j.Worker, j.Failures, failure)
+			g.row(j.Table, j.Job.GetId(), enumWord(j.State, "JOB_STATE_"), len(j.Job.GetInputs()), j.Job.GetAttempt(), j.Worker, j.Build, j.Failures, failure)
 		}
 		return g.flush()
 	})

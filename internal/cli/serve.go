@@ -32,7 +32,8 @@ type serverCmd struct {
 	Insecure    bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
 	Name        string            `help:"This member's name, such as n2. Needed with --join."`
 	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
-	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, in place of the one given at init."`
+	Advertise   string            `placeholder:"ADDR" help:"This member's new address, if it is no longer the one given at init. The others learn it at once."`
+	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
 	MarkerDir   string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
 	logFlags
 
@@ -56,6 +57,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 			DataDir:       c.Data,
 			Name:          c.Name,
 			Join:          c.Join,
+			Advertise:     c.Advertise,
 			PeerAddresses: c.PeerAddress,
 			MarkerDir:     c.MarkerDir,
 			SyncDelayFile: c.TestSyncDelayFile,

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ type workerCmd struct {
 	clusterFlag
 	Slots       uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
 	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
+	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
 	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec        []string      `sep:"none" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument."`
 	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
@@ -91,6 +93,7 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer store.Close()
-	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", version())
-	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: int(c.Slots), Name: c.Name, Build: version(), Logger: logger})
+	build := cmp.Or(c.Build, version())
+	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
+	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: int(c.Slots), Name: c.Name, Build: build, Logger: logger})
 }

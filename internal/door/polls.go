@@ -148,7 +148,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	switch {
 	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB:
 		d.free(claim)
-	case !w.done && token == nil:
+	case !w.done && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
 		d.finish(w, catalog.NoJob()) // It was declined through another door.
 	case !w.done:
 		d.finish(w, outcome)

@@ -126,6 +126,17 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 	return rename(f.fs, path+partialSuffix, path)
 }
 
+// UpdateIdentity replaces the identity of a folder that has one, atomically.
+func (f *Folder) UpdateIdentity(identity *wire.Identity) error {
+	data, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return writeAtomically(f.fs, f.fs.PathJoin(f.dir, memberName), func(w io.Writer) error {
+		return writeFramed(w, memberMagic, bytes.NewReader(data))
+	})
+}
+
 // SetAside moves a closed shard's files out of the way, and returns where to.
 // They replace any that were set aside before.
 func (f *Folder) SetAside(shard uint32) (string, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/quarrystone/tamp/internal/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -57,7 +58,7 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	}
 	var workers, slots, blocked float64
 	for _, w := range detail.Workers {
-		if w.Blocked {
+		if catalog.Blocked(status.Settings, w.Build) {
 			blocked++
 		} else {
 			workers, slots = workers+1, slots+float64(w.Slots)

@@ -113,15 +113,17 @@ func (n *Node) join() {
 	for {
 		for _, address := range addresses {
 			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
+			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves()}
 			if reply.GetFounded() {
-				if err = n.adopt(&wire.Identity{Genesis: reply.Genesis, Id: reply.Id}, false); err == nil {
+				if err = n.adopt(identity, false); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
 					return
 				}
 			}
 			// Only a member that shares a shard with this one can vouch for it, and --join may name none.
-			for _, m := range reply.GetGenesis().GetMembers() {
-				other := transport.AddressOf(m, n.cfg.PeerAddresses)
+			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
+			for i, m := range reply.GetGenesis().GetMembers() {
+				other := known.Address(uint64(i + 1))
 				if m.Id != reply.Id && !slices.Contains(addresses, other) && len(addresses) < len(n.cfg.Join)+maxMembers {
 					addresses = append(addresses, other)
 				}
@@ -151,8 +153,9 @@ func (n *Node) start(identity *wire.Identity) {
 			n.cfg.Logger.Warn("--peer-address names no member, and is ignored", "name", name)
 		}
 	}
+	n.openAddressBook(m, identity)
 	m.transport = transport.New(transport.Config{
-		Genesis: genesis, ID: m.id, Addresses: n.cfg.PeerAddresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
+		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
 	})
 	m.door = newDoorHost(m)
 	m.door.tickedAt.Store(int64(n.now()))

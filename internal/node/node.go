@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,9 @@ type Config struct {
 	Name string
 	// Join holds addresses of members. A node with an empty disk learns its cluster from them.
 	Join []string
-	// PeerAddresses replaces the addresses given at init, by member name.
+	// Advertise tells the other members to reach this one here from now on. Empty leaves that as it is.
+	Advertise string
+	// PeerAddresses says where this node dials members, by name, whatever init or they themselves say.
 	PeerAddresses map[string]string
 	// MarkerDir is the memory-backed folder for sync markers. Empty means /dev/shm.
 	MarkerDir string
@@ -85,14 +88,16 @@ type Node struct {
 	// membership is held while the node becomes a member, and while it begins to close.
 	membership sync.Mutex
 	// damaged says why the member file cannot be read. Only joining replaces it then, never init.
-	damaged error
-	member  atomic.Pointer[member]
+	damaged     error
+	member      atomic.Pointer[member]
+	savingMoves sync.Mutex
 }
 
 // member is the part of a node that exists once it has a genesis. Its fields never change.
 type member struct {
 	genesis   *tampv1.Genesis
 	id        uint64
+	addresses *transport.AddressBook
 	transport *transport.Transport
 	door      *doorHost
 	shards    []*shardHost // By shard; nil where this member holds no replica.
@@ -103,6 +108,10 @@ type member struct {
 func Open(cfg Config) (*Node, error) {
 	if len(cfg.Join) > 0 && cfg.Name == "" {
 		return nil, errors.New("--join needs --name, to say which member this node is")
+	}
+	if host, port, _ := net.SplitHostPort(cfg.Advertise); cfg.Advertise != "" &&
+		(host == "" || port == "" || net.ParseIP(host).IsUnspecified() || len(cfg.Advertise) > maxNameBytes) {
+		return nil, fmt.Errorf("--advertise is %q; give the HOST:PORT at which the other members can reach this one", cfg.Advertise)
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	if cfg.fs == nil {

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // receiver is the node as its peers see it. It implements transport.Receiver.
 type receiver struct{ *Node }
+
+func (r receiver) Addresses() *transport.AddressBook { return r.member.Load().addresses }
 
 func (r receiver) Greeted(from uint64) { r.member.Load().transport.Redial(from) }
 

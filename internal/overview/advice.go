@@ -207,7 +207,7 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 	switch {
 	case slots == 0 && blocked != nil:
 		f.Kind = tampv1.FindingKind_FINDING_KIND_BUILD_BLOCKED
-		f.Text = fmt.Sprintf(`A job is ready, but every worker for the format %q has a blocked build, such as %q. Deploy another, or see "tamp build".`,
+		f.Text = fmt.Sprintf(`A job is ready, but every worker for the format %q has a blocked build, such as %q. Deploy another, or use "tamp build unblock".`,
 			format, blocked.Build)
 	case slots == 0:
 		f.Kind = tampv1.FindingKind_FINDING_KIND_NO_WORKER

@@ -144,6 +144,10 @@ func (c *cluster) joinWorkers() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		w := byName[name]
+		// A member without replicas has no settings, so its door cannot tell.
+		w.Blocked = slices.ContainsFunc(c.Members, func(m *tampv1.MemberStatus) bool {
+			return m.Status.GetReady() && catalog.Blocked(m.Status.GetSettings(), w.Build)
+		})
 		c.workers = append(c.workers, w)
 		if !w.Blocked {
 			c.Slots += uint64(w.Slots)

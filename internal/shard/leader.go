@@ -24,6 +24,9 @@ const expiryGrace = 250 * time.Millisecond
 // A declined poll is remembered for at least this long, in case its claim is still on the way.
 const declineMemory = 30 * time.Second
 
+// A worker of a blocked build asks again this often, so that it stays in sight and notices an unblock.
+const blockedRetryMs = 2000
+
 // A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
 type leader struct {
 	*Shard
@@ -102,6 +105,12 @@ func claimID(claim *wire.Claim) catalog.ClaimID {
 func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 	if earlier := l.catalog.Granted(r.command.GetOwner(), claimID(claim)); earlier != nil {
 		l.answer(r, earlier)
+		return
+	}
+	if build := claim.GetPoll().GetBuild(); catalog.Blocked(l.catalog.Settings(), build) {
+		refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "an operator has blocked the build %q", build)
+		refusal.Refusal.RetryAfterMs = blockedRetryMs
+		l.answer(r, refusal)
 		return
 	}
 	l.claims = append(l.claims, r)

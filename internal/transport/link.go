@@ -32,7 +32,10 @@ const (
 	reportOutageAfter = time.Second
 )
 
-var errSilent = errors.New("no reply for a second")
+var (
+	errSilent = errors.New("no reply for a second")
+	errMoved  = errors.New("it has moved")
+)
 
 // A link is one lane to one peer: a queue, and a stream that is redialled for ever.
 type link struct {
@@ -98,7 +101,7 @@ func (l *link) run(ctx context.Context, failed func()) {
 		// One line for each kind of failure, not for each attempt.
 		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
 			reported = kind
-			l.logger.Warn("peer is unreachable; redialling", "cause", status.Convert(err).Message())
+			l.logger.Warn("peer is unreachable; redialling", "address", l.peer.address(), "cause", status.Convert(err).Message())
 		}
 		select {
 		case <-ctx.Done():
@@ -112,6 +115,7 @@ func (l *link) run(ctx context.Context, failed func()) {
 
 // connect dials, and sends until the connection fails or falls silent.
 func (l *link) connect(ctx context.Context, accepted func()) error {
+	address := l.peer.address()
 	conn, err := l.peer.dial()
 	if err != nil {
 		return err
@@ -123,12 +127,14 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 	defer cancel(nil)
 
 	var silentPings atomic.Int32
-	wg.Go(func() { cancel(l.watch(ctx, &silentPings)) })
+	wg.Go(func() { cancel(l.watch(ctx, address, &silentPings)) })
 	stream, err := wire.NewPeerClient(conn).Carry(ctx)
 	if err == nil {
 		// A failed Send says only EOF. Recv has the cause.
 		_ = stream.Send(&wire.Parcel{Greeting: l.peer.greeting, Lane: l.lane})
-		_, err = stream.Recv()
+		var first *wire.Receipt
+		first, err = stream.Recv()
+		l.peer.addresses.learn(first.GetMoves()...)
 	}
 	if err == nil {
 		accepted()
@@ -142,7 +148,7 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 	return context.Cause(ctx)
 }
 
-func (l *link) watch(ctx context.Context, silentPings *atomic.Int32) error {
+func (l *link) watch(ctx context.Context, address string, silentPings *atomic.Int32) error {
 	ticker := time.NewTicker(pingEvery)
 	defer ticker.Stop()
 	for {
@@ -153,6 +159,9 @@ func (l *link) watch(ctx context.Context, silentPings *atomic.Int32) error {
 		}
 		if silentPings.Add(1) > maxSilentPings {
 			return errSilent
+		}
+		if l.peer.address() != address {
+			return errMoved
 		}
 		l.enqueue(0, func(*wire.Parcel) {})
 	}

@@ -18,6 +18,7 @@ type Receiver interface {
 	// Genesis returns nil before init. Until then, no other method is called.
 	Genesis() *tampv1.Genesis
 	ID() uint64
+	Addresses() *AddressBook
 	// Greeted says that a member has just connected.
 	Greeted(from uint64)
 	// Deliver must not block.
@@ -70,7 +71,7 @@ func (s *Service) check(g *wire.Greeting) error {
 	case g.From == 0 || g.From == g.To || g.From > uint64(len(genesis.Members)):
 		return status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
 	}
-	return nil
+	return s.receiver.Addresses().admit(g)
 }
 
 // Carry implements wire.PeerServer.
@@ -116,12 +117,14 @@ func (in *inbound) close(err error) {
 
 func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound) error {
 	var confirmed time.Time
+	receipt := &wire.Receipt{Moves: s.receiver.Addresses().Moves()}
 	for {
 		if time.Since(confirmed) >= pingEvery/2 {
 			confirmed = time.Now()
-			if err := stream.Send(&wire.Receipt{}); err != nil {
+			if err := stream.Send(receipt); err != nil {
 				return err
 			}
+			receipt = &wire.Receipt{}
 		}
 		parcel, err := stream.Recv()
 		if err != nil {
@@ -143,7 +146,7 @@ func (s *Service) Join(_ context.Context, request *wire.JoinRequest) (*wire.Join
 	}
 	for _, m := range genesis.Members {
 		if m.Name == request.Name && m.Id != s.receiver.ID() {
-			return &wire.JoinResponse{Genesis: genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id)}, nil
+			return &wire.JoinResponse{Genesis: genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: s.receiver.Addresses().Moves()}, nil
 		}
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; give --name the name of the member that this node replaces", request.Name)

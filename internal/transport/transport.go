@@ -26,10 +26,9 @@ const (
 
 // Config describes one member's view of its peers.
 type Config struct {
-	Genesis *tampv1.Genesis
-	ID      uint64
-	// Addresses replaces the genesis's addresses, by member name.
-	Addresses map[string]string
+	Genesis   *tampv1.Genesis
+	ID        uint64
+	Addresses *AddressBook
 	// DialOptions come last, so they can replace the default of no TLS.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
@@ -44,6 +43,7 @@ type Transport struct {
 
 type peer struct {
 	greeting      *wire.Greeting
+	addresses     *AddressBook
 	dial          func() (*grpc.ClientConn, error)
 	replica, door *link
 	calls         sharedConn
@@ -57,13 +57,13 @@ func New(cfg Config) *Transport {
 		if m.Id == cfg.ID {
 			continue
 		}
-		address := AddressOf(m, cfg.Addresses)
 		p := &peer{
-			greeting: &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id},
-			dial:     func() (*grpc.ClientConn, error) { return dial(address, cfg.DialOptions) },
+			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID)},
+			addresses: cfg.Addresses,
+			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		}
 		p.calls.dial = p.dial
-		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name, "address", address))
+		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
 		// The two lanes fail together, and one report of it is enough.
 		p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
 		t.wg.Go(func() { p.replica.run(ctx, func() {}) })
@@ -73,13 +73,7 @@ func New(cfg Config) *Transport {
 	return t
 }
 
-// AddressOf returns the address at which to dial a member.
-func AddressOf(m *tampv1.Member, overrides map[string]string) string {
-	if address, ok := overrides[m.Name]; ok {
-		return address
-	}
-	return m.Address
-}
+func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
 
 func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{

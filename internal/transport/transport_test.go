@@ -28,12 +28,14 @@ const cluster = 7
 type far struct {
 	genesis  *tampv1.Genesis
 	address  string
+	book     *AddressBook
 	ids      chan uint64
 	snapshot []byte
 }
 
 func (f *far) Genesis() *tampv1.Genesis { return f.genesis }
 func (f *far) ID() uint64               { return 2 }
+func (f *far) Addresses() *AddressBook  { return f.book }
 func (f *far) Greeted(uint64)           {}
 func (f *far) Founded(uint64) bool      { return true }
 
@@ -63,6 +65,7 @@ func startFar(t testing.TB) *far {
 		// The address is wrong on purpose: every test reaches it through the override.
 		genesis: &tampv1.Genesis{ClusterId: cluster, Members: []*tampv1.Member{{Id: 1, Name: "near"}, {Id: 2, Name: "far", Address: "127.0.0.1:0"}}},
 	}
+	f.book = NewAddressBook(&wire.Identity{Genesis: f.genesis, Id: 2}, nil, func() {})
 	server := grpc.NewServer(ServerOptions()...)
 	wire.RegisterPeerServer(server, NewService(f))
 	go func() { _ = server.Serve(listener) }()
@@ -72,7 +75,8 @@ func startFar(t testing.TB) *far {
 
 func (f *far) connect(t testing.TB, options ...grpc.DialOption) *Transport {
 	near := New(Config{
-		Genesis: f.genesis, ID: 1, Addresses: map[string]string{"far": f.address}, DialOptions: options, Logger: slog.New(slog.DiscardHandler),
+		Genesis: f.genesis, ID: 1, DialOptions: options, Logger: slog.New(slog.DiscardHandler),
+		Addresses: NewAddressBook(&wire.Identity{Genesis: f.genesis, Id: 1}, map[string]string{"far": f.address}, func() {}),
 	})
 	t.Cleanup(near.Close)
 	return near

@@ -71,10 +71,12 @@ func (Lane) EnumDescriptor() ([]byte, []int) {
 
 // Says who is calling whom, so that a wrong address is refused.
 type Greeting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From      uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The caller's latest, if it has ever moved.
+	Move          *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Greeting) GetTo() uint64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Greeting) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
 }
 
 // Whatever was waiting to be sent. An empty one is a ping.
@@ -262,7 +271,9 @@ func (x *ShardMessage) GetMessage() *ReplicaMessage {
 
 // Shows that parcels are arriving.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the first receipt only: the moves that the receiver knows of.
+	Moves         []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +306,13 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_internal_wire_transport_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Receipt) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 type CopySnapshotRequest struct {
@@ -451,7 +469,8 @@ type JoinResponse struct {
 	// The named member's id.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// True if init is known to have reached that member. Until then it must wait for init, not join.
-	Founded       bool `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
+	Founded       bool    `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
+	Moves         []*Move `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,11 +526,20 @@ func (x *JoinResponse) GetFounded() bool {
 	return false
 }
 
+func (x *JoinResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 // The member file of a data folder.
 type Identity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Genesis       *v1.Genesis            `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Genesis *v1.Genesis            `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The latest that this member knows of, its own included.
+	Moves         []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,16 +588,86 @@ func (x *Identity) GetId() uint64 {
 	return 0
 }
 
+func (x *Identity) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Says that a member is no longer at its address in the genesis.
+type Move struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Member  uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The highest wins.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Move) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Move) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Move) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"M\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"r\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"\xfb\x01\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12#\n" +
+	"\x04move\x18\x04 \x01(\v2\x0f.tamp.wire.MoveR\x04move\"\xfb\x01\n" +
 	"\x06Parcel\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12#\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x0f.tamp.wire.LaneR\x04lane\x12>\n" +
@@ -578,8 +676,9 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\areports\x18\x05 \x03(\v2\x11.tamp.wire.ReportR\areports\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"\t\n" +
-	"\aReceipt\"p\n" +
+	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +
+	"\aReceipt\x12%\n" +
+	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"p\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -587,14 +686,20 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"!\n" +
 	"\vJoinRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"d\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x8b\x01\n" +
 	"\fJoinResponse\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
-	"\afounded\x18\x03 \x01(\bR\afounded\"F\n" +
+	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
+	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"m\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id*'\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"P\n" +
+	"\x04Move\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number*'\n" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_REPLICA\x10\x00\x12\r\n" +
 	"\tLANE_DOOR\x10\x012\xb7\x01\n" +
@@ -616,7 +721,7 @@ func file_internal_wire_transport_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_transport_proto_goTypes = []any{
 	(Lane)(0),                   // 0: tamp.wire.Lane
 	(*Greeting)(nil),            // 1: tamp.wire.Greeting
@@ -628,32 +733,37 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*JoinRequest)(nil),         // 7: tamp.wire.JoinRequest
 	(*JoinResponse)(nil),        // 8: tamp.wire.JoinResponse
 	(*Identity)(nil),            // 9: tamp.wire.Identity
-	(*Forward)(nil),             // 10: tamp.wire.Forward
-	(*Report)(nil),              // 11: tamp.wire.Report
-	(*ReplicaMessage)(nil),      // 12: tamp.wire.ReplicaMessage
-	(*v1.Genesis)(nil),          // 13: tamp.v1.Genesis
+	(*Move)(nil),                // 10: tamp.wire.Move
+	(*Forward)(nil),             // 11: tamp.wire.Forward
+	(*Report)(nil),              // 12: tamp.wire.Report
+	(*ReplicaMessage)(nil),      // 13: tamp.wire.ReplicaMessage
+	(*v1.Genesis)(nil),          // 14: tamp.v1.Genesis
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
-	1,  // 0: tamp.wire.Parcel.greeting:type_name -> tamp.wire.Greeting
-	0,  // 1: tamp.wire.Parcel.lane:type_name -> tamp.wire.Lane
-	3,  // 2: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
-	10, // 3: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
-	11, // 4: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
-	12, // 5: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
-	1,  // 6: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	13, // 7: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	13, // 8: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	2,  // 9: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	5,  // 10: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	7,  // 11: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	4,  // 12: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	6,  // 13: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	8,  // 14: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
+	1,  // 1: tamp.wire.Parcel.greeting:type_name -> tamp.wire.Greeting
+	0,  // 2: tamp.wire.Parcel.lane:type_name -> tamp.wire.Lane
+	3,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
+	11, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
+	12, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
+	13, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
+	10, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
+	1,  // 8: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
+	14, // 9: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	10, // 10: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	14, // 11: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	10, // 12: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	2,  // 13: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	5,  // 14: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	7,  // 15: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	4,  // 16: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	6,  // 17: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	8,  // 18: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }
@@ -669,7 +779,7 @@ func file_internal_wire_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_transport_proto_rawDesc), len(file_internal_wire_transport_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

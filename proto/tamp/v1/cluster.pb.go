@@ -234,7 +234,9 @@ type Settings struct {
 	MaxPinMs uint64 `protobuf:"varint,5,opt,name=max_pin_ms,json=maxPinMs,proto3" json:"max_pin_ms,omitempty"`
 	Store    *Store `protobuf:"bytes,6,opt,name=store,proto3" json:"store,omitempty"`
 	// The folder in the bucket under which Tamp names objects. Default "tamp". Fixed at init.
-	Root          string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
+	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
+	// Builds of the worker that get no jobs. Configure replaces the whole list, if it is set.
+	Blocked       *BuildList `protobuf:"bytes,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,57 @@ func (x *Settings) GetRoot() string {
 	return ""
 }
 
+func (x *Settings) GetBlocked() *BuildList {
+	if x != nil {
+		return x.Blocked
+	}
+	return nil
+}
+
+type BuildList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Builds        []string               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildList) Reset() {
+	*x = BuildList{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildList) ProtoMessage() {}
+
+func (x *BuildList) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
+func (*BuildList) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BuildList) GetBuilds() []string {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1, in the order given at init.
@@ -330,7 +383,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +395,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +408,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetId() uint64 {
@@ -396,7 +449,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +461,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +474,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -526,7 +579,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +591,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +604,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -846,7 +899,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +911,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +924,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1001,7 +1054,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1066,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1079,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1084,7 +1137,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1149,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1162,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1147,7 +1200,7 @@ type Worker struct {
 	SilentMs uint64 `protobuf:"varint,7,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// Jobs granted to it through this door.
 	Jobs uint64 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	// Its build is blocked, so it gets no jobs.
+	// Its build is blocked, so it gets no jobs. Only Overview sets this.
 	Blocked       bool `protobuf:"varint,9,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1155,7 +1208,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1220,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1233,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Worker) GetName() string {
@@ -1259,7 +1312,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1324,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1337,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1312,7 +1365,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1377,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1390,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -1385,7 +1438,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1450,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1463,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -1521,7 +1574,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1586,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1599,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1592,7 +1645,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
-	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\xf7\x01\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\xa5\x02\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -1601,7 +1654,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"max_pin_ms\x18\x05 \x01(\x04R\bmaxPinMs\x12$\n" +
 	"\x05store\x18\x06 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
-	"\x04root\x18\a \x01(\tR\x04root\"F\n" +
+	"\x04root\x18\a \x01(\tR\x04root\x12,\n" +
+	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\"#\n" +
+	"\tBuildList\x12\x16\n" +
+	"\x06builds\x18\x01 \x03(\tR\x06builds\"F\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1763,56 +1819,58 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),      // 1: tamp.v1.FindingKind
 	(*Store)(nil),         // 2: tamp.v1.Store
 	(*Settings)(nil),      // 3: tamp.v1.Settings
-	(*Member)(nil),        // 4: tamp.v1.Member
-	(*Genesis)(nil),       // 5: tamp.v1.Genesis
-	(*ShardStatus)(nil),   // 6: tamp.v1.ShardStatus
-	(*NodeStatus)(nil),    // 7: tamp.v1.NodeStatus
-	(*NodeDetail)(nil),    // 8: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 9: tamp.v1.Histogram
-	(*Worker)(nil),        // 10: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 11: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 12: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 13: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 14: tamp.v1.MemberStatus
-	(*Table)(nil),         // 15: tamp.v1.Table
+	(*BuildList)(nil),     // 4: tamp.v1.BuildList
+	(*Member)(nil),        // 5: tamp.v1.Member
+	(*Genesis)(nil),       // 6: tamp.v1.Genesis
+	(*ShardStatus)(nil),   // 7: tamp.v1.ShardStatus
+	(*NodeStatus)(nil),    // 8: tamp.v1.NodeStatus
+	(*NodeDetail)(nil),    // 9: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 10: tamp.v1.Histogram
+	(*Worker)(nil),        // 11: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 12: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 13: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 14: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 15: tamp.v1.MemberStatus
+	(*Table)(nil),         // 16: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
-	4,  // 1: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	3,  // 2: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0,  // 3: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	5,  // 4: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	3,  // 5: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	6,  // 6: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 7: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 8: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	15, // 9: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	9,  // 10: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	9,  // 11: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	9,  // 12: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	11, // 13: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	15, // 14: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	12, // 15: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 16: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 17: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	14, // 18: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	6,  // 19: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 20: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	10, // 21: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	15, // 22: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	11, // 23: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	7,  // 24: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
+	5,  // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	6,  // 5: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	3,  // 6: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 7: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	9,  // 8: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 9: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	16, // 10: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	10, // 11: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	10, // 12: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	10, // 13: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	12, // 14: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	16, // 15: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	13, // 16: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 17: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 18: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	15, // 19: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	7,  // 20: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 21: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	11, // 22: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	16, // 23: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	12, // 24: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	8,  // 25: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -1827,7 +1885,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

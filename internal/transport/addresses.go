@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An AddressBook says where the members are now. A member announces its own move when it greets another,
+// and each passes on the moves that it knows, so no quorum is needed to find one. It is safe for concurrent use.
+type AddressBook struct {
+	genesis   *tampv1.Genesis
+	self      uint64
+	overrides map[string]string
+	changed   func()
+
+	mu    sync.Mutex
+	moves map[uint64]*wire.Move
+}
+
+// NewAddressBook starts from a member's stored moves. Overrides, by member name, win over everything.
+// changed is called after each move that is learnt.
+func NewAddressBook(identity *wire.Identity, overrides map[string]string, changed func()) *AddressBook {
+	b := &AddressBook{genesis: identity.Genesis, self: identity.Id, overrides: overrides, changed: changed, moves: map[uint64]*wire.Move{}}
+	for _, move := range identity.Moves {
+		b.moves[move.Member] = move
+	}
+	return b
+}
+
+// Address returns where to dial a member.
+func (b *AddressBook) Address(member uint64) string {
+	m := b.genesis.Members[member-1]
+	return cmp.Or(b.overrides[m.Name], b.move(member).GetAddress(), m.Address)
+}
+
+// Moves returns the latest move of each member that has moved.
+func (b *AddressBook) Moves() []*wire.Move {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.SortedFunc(maps.Values(b.moves), func(x, y *wire.Move) int { return cmp.Compare(x.Member, y.Member) })
+}
+
+// Settle records that this member is at an address, and reports whether that is a move.
+// The clock only has to order this move after one that this member has not heard of.
+func (b *AddressBook) Settle(address string, unixMs uint64) (moved bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := b.moves[b.self]
+	if address == "" || address == cmp.Or(last.GetAddress(), b.genesis.Members[b.self-1].Address) {
+		return false
+	}
+	b.moves[b.self] = &wire.Move{Member: b.self, Address: address, Number: max(last.GetNumber()+1, unixMs)}
+	return true
+}
+
+func (b *AddressBook) move(member uint64) *wire.Move {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.moves[member]
+}
+
+// learn ignores moves of this member itself: a machine that was replaced must not pass for its successor.
+func (b *AddressBook) learn(moves ...*wire.Move) {
+	learnt := false
+	b.mu.Lock()
+	for _, move := range moves {
+		id := move.GetMember()
+		if id != 0 && id != b.self && id <= uint64(len(b.genesis.Members)) && move.Number > b.moves[id].GetNumber() {
+			b.moves[id], learnt = move, true
+		}
+	}
+	b.mu.Unlock()
+	if learnt {
+		b.changed()
+	}
+}
+
+// admit learns a caller's move, or refuses a caller whose seat has moved on.
+func (b *AddressBook) admit(g *wire.Greeting) error {
+	if known := b.move(g.From); g.Move.GetNumber() < known.GetNumber() {
+		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced; stop it, and remove its data folder",
+			b.genesis.Members[g.From-1].Name, known.Address)
+	}
+	if g.Move.GetMember() == g.From {
+		b.learn(g.Move)
+	}
+	return nil
+}
