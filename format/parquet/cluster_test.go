@@ -66,6 +66,16 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 		must(err)
 	}
 
+	_, err = parquet.CreateTable(ctx, c, spec)
+	must(err)
+	otherOrder, otherPolicy := newTable("v").spec, newTable("k").spec
+	otherOrder.Policy = spec.Policy
+	for _, other := range []*tampv1.TableSpec{otherOrder, otherPolicy} {
+		if _, err := parquet.CreateTable(ctx, c, other); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
+			t.Fatalf("creating %v: %v", other, err)
+		}
+	}
+
 	var listing *tampv1.Listing
 	for ; len(listing.GetRuns()) != 1; time.Sleep(10 * time.Millisecond) {
 		listing, err = c.List(ctx, &tampv1.ListFilesRequest{Table: "t"})

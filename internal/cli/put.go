@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/rowfile"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -37,7 +38,11 @@ func (*putCmd) Help() string {
 
 	echo '{"key": "a", "value": "1"}' | tamp put events
 	echo '{"key": "a", "delete": true}' | tamp put events
-	tamp put users users.csv --key id`
+	tamp put users users.csv --key id
+
+A Parquet table takes Parquet files that are sorted by its columns:
+
+	tamp put logs monday.parquet tuesday.parquet`
 }
 
 type putResult struct {
@@ -52,19 +57,13 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 	if c.Value != "" && c.Key == "" {
 		return usagef("--value needs --key, to name the key's field too")
 	}
-	rows, err := c.readRows(ctx, out)
-	if err != nil {
-		return fmt.Errorf("nothing was added: %w", err)
-	}
-	result := putResult{Rows: len(rows)}
-	for _, row := range rows {
-		if row.Delete {
-			result.Deletes++
+	var result putResult
+	err := c.stream(ctx, func(conn *connection) error {
+		upload, err := c.prepare(ctx, out, conn, &result)
+		if err != nil {
+			return fmt.Errorf("nothing was added: %w", err)
 		}
-	}
-	err = c.stream(ctx, func(conn *connection) (err error) {
-		result.Version, err = c.ingest(ctx, conn, rows)
-		return err
+		return c.ingest(ctx, conn, upload, &result)
 	})
 	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
 		result, err = putResult{Duplicate: true}, nil
@@ -84,6 +83,37 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Committed %s to %s, at version %d.\n", what, printable(c.Table), result.Version)
 	}
 	return nil
+}
+
+type uploader func(worker.Store, *client.Ingest) ([]*tampv1.Run, error)
+
+// prepare reads rows before there is a lease, which would not outlast a slow pipe.
+func (c *putCmd) prepare(ctx context.Context, out *console, conn *connection, result *putResult) (uploader, error) {
+	askCtx, cancel := conn.bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(askCtx, c.Table)
+	if err != nil {
+		return nil, err
+	}
+	if table.Spec.Format == parquet.Name {
+		return func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+			runs, err := c.uploadParquet(ctx, conn, store, ingest)
+			for _, run := range runs {
+				result.Rows += int(run.Files[0].Rows)
+			}
+			return runs, err
+		}, nil
+	}
+	rows, err := c.readRows(ctx, out)
+	result.Rows = len(rows)
+	for _, row := range rows {
+		if row.Delete {
+			result.Deletes++
+		}
+	}
+	return func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		return uploadRuns(ctx, store, ingest, rows)
+	}, err
 }
 
 func (c *putCmd) readRows(ctx context.Context, out *console) ([]rowfile.Row, error) {
@@ -138,31 +168,31 @@ func readRowFile(ctx context.Context, name string, input io.Reader, options rowf
 	}
 }
 
-func (c *putCmd) ingest(ctx context.Context, conn *connection, rows []rowfile.Row) (version uint64, err error) {
+func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, result *putResult) error {
 	store, err := openStore(conn.node)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer store.Close()
 	beginCtx, cancel := conn.bound(ctx)
 	defer cancel()
 	ingest, err := conn.BeginIngest(beginCtx, c.Table)
 	if err != nil {
-		return 0, fmt.Errorf("nothing was added: %w", err)
+		return fmt.Errorf("nothing was added: %w", err)
 	}
 	defer ingest.Close()
-	runs, err := uploadRuns(ctx, store, ingest, rows)
+	runs, err := upload(store, ingest)
 	if err != nil {
-		return 0, fmt.Errorf("nothing was added: %w", err)
+		return fmt.Errorf("nothing was added: %w", err)
 	}
 	commitCtx, cancel := conn.bound(ctx)
 	defer cancel()
-	version, err = ingest.CommitSequence(commitCtx, c.Producer, c.Sequence, runs...)
+	result.Version, err = ingest.CommitSequence(commitCtx, c.Producer, c.Sequence, runs...)
 	if errors.Is(err, client.ErrUnknown) && c.Producer == "" {
 		// The client's advice is about its own commit. A new put would be another ingest.
-		return 0, fmt.Errorf("the rows may or may not have been added: %s\nScan for them before you repeat this. With --producer and --sequence a repeat is always safe", trouble(err))
+		return fmt.Errorf("the rows may or may not have been added: %s\nScan for them before you repeat this. With --producer and --sequence a repeat is always safe", trouble(err))
 	}
-	return version, err
+	return err
 }
 
 // uploadRuns writes one run for each cell that has rows.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -97,7 +98,7 @@ type scanCmd struct {
 }
 
 func (*scanCmd) Help() string {
-	return "Rows are of one version of the table: by partition, then window, then key. \"tamp put\" reads what --json prints."
+	return "Rows are of one version of the table: by partition, then window, then key. \"tamp put\" reads what --json prints. A Parquet table's rows are always JSON, a field for each column."
 }
 
 // scannedRow has the fields that put reads. Bytes that are not UTF-8 go in base64.
@@ -134,6 +135,9 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer snapshot.Close()
+		if snapshot.Table.Spec.Format == parquet.Name {
+			return c.scanParquet(ctx, out, store, snapshot)
+		}
 		f, err := formatOf(snapshot.Table.Spec)
 		if err != nil {
 			return err
@@ -145,23 +149,32 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			if bytes.Compare(row.Key, request.MinKey) < 0 || request.MaxKey != nil && bytes.Compare(row.Key, request.MaxKey) > 0 {
 				return nil
 			}
-			err := printRow(cell, row)
-			if rows++; err == nil && rows == c.Limit {
-				return errEnoughRows
-			}
-			return err
+			return c.count(&rows, printRow(cell, row))
 		})
-		switch {
-		case errors.Is(err, errEnoughRows):
-			err = nil
-		case err != nil:
-			err = fmt.Errorf("the scan failed after %s: %w", plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
-		case rows == 0 && !c.JSON:
-			fmt.Fprintln(out.stderr, "No rows found.")
-			return nil
+		if err = c.scanError(out, snapshot, rows, err); rows == 0 {
+			return err
 		}
 		return errors.Join(err, flush())
 	})
+}
+
+// count takes the outcome of printing one row, and ends the scan at its limit.
+func (c *scanCmd) count(rows *uint64, err error) error {
+	if *rows++; err == nil && *rows == c.Limit {
+		return errEnoughRows
+	}
+	return err
+}
+
+func (c *scanCmd) scanError(out *console, snapshot *client.Snapshot, rows uint64, err error) error {
+	switch {
+	case errors.Is(err, errEnoughRows):
+	case err != nil:
+		return fmt.Errorf("the scan failed after %s: %w", plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
+	case rows == 0 && !c.JSON:
+		fmt.Fprintln(out.stderr, "No rows found.")
+	}
+	return nil
 }
 
 func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow func(*tampv1.Run, *format.Row) error, flush func() error) {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -67,7 +68,13 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 		}
 	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
-		table, err := conn.CreateTable(ctx, spec)
+		create := conn.CreateTable
+		if spec.Format == parquet.Name {
+			create = func(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
+				return parquet.CreateTable(ctx, conn.Client, spec)
+			}
+		}
+		table, err := create(ctx, spec)
 		if err != nil {
 			return err
 		}

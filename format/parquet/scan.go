@@ -1,0 +1,226 @@
+package parquet
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"math/big"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/parquet-go/parquet-go"
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// Scan is [format.Scan] for showing rows. Each is its columns that are not null, as values that
+// encoding/json accepts. Programs should read the files with a Parquet library instead.
+func Scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run,
+	visit func(cell *tampv1.Run, columns map[string]any) error,
+) error {
+	c, err := newCodec(table)
+	if err != nil {
+		return err
+	}
+	s := &scanner{codec: c}
+	return format.Scan(ctx, store, s, table, runs, func(cell *tampv1.Run, row *format.Row) error {
+		columns, err := s.decode(row.Value)
+		if err != nil {
+			return err
+		}
+		return visit(cell, columns)
+	})
+}
+
+// scanner is a format that remembers the columns of the files that it opens.
+type scanner struct {
+	parquetFormat
+	*codec
+	// byID holds each *column.
+	byID sync.Map
+}
+
+func (s *scanner) Codec(*tampv1.TableSpec) (format.Codec, error) { return s, nil }
+
+func (s *scanner) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
+	_, opened, err := open(file, size)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range opened.columns {
+		if known, _ := s.byID.LoadOrStore(c.id, c); known.(*column).typeText != c.typeText {
+			return nil, fmt.Errorf("its column %q is %s, but another file's is %s", c.name, c.typeText, known.(*column).typeText)
+		}
+	}
+	return s.codec.NewReader(file, size)
+}
+
+// item is one of a leaf's values in a row.
+type item struct {
+	definition, repetition int
+	plain                  []byte
+}
+
+// decode reads a value that a reader made. Its framing is sound, but its levels are the file's.
+func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("a row is damaged: %v", p)
+		}
+	}()
+	uvarint := func() int {
+		v, n := binary.Uvarint(value)
+		value = value[n:]
+		return int(v)
+	}
+	columns := map[string]any{}
+	for len(value) > 0 {
+		known, _ := s.byID.Load(binary.LittleEndian.Uint64(value))
+		c, unread := known.(*column), items{}
+		value = value[8:]
+		for _, leaf := range c.leaves {
+			for level := uvarint(); level > 0; level = uvarint() {
+				it := item{definition: level - 1, repetition: int(value[0])}
+				if value = value[1:]; it.definition == leaf.maxDefinition {
+					n := uvarint()
+					it.plain, value = value[:n], value[n:]
+				}
+				unread[leaf] = append(unread[leaf], it)
+			}
+		}
+		columns[c.name] = unread.field(c.tree)
+	}
+	return columns, nil
+}
+
+// items holds what is left of each leaf of one column in one row.
+type items map[*node][]item
+
+func (u items) field(n *node) any {
+	first := n
+	for len(first.children) > 0 {
+		first = first.children[0]
+	}
+	present, repeated := u[first][0].definition >= n.maxDefinition, n.repetition() == footer.Repeated
+	switch {
+	case !present && repeated:
+		u.skip(n)
+		return []any{}
+	case !present:
+		u.skip(n)
+		return nil
+	case !repeated:
+		return u.content(n)
+	}
+	list := []any{u.content(n)}
+	for len(u[first]) > 0 && u[first][0].repetition == n.maxRepetition {
+		list = append(list, u.content(n))
+	}
+	return list
+}
+
+func (u items) skip(n *node) {
+	if n.Type.Valid {
+		u[n] = u[n][1:]
+	}
+	for _, child := range n.children {
+		u.skip(child)
+	}
+}
+
+func (u items) content(n *node) any {
+	if n.Type.Valid {
+		defer u.skip(n)
+		return n.show(u[n][0].plain)
+	}
+	if inner := n.contents(); inner != nil {
+		// A map is shown as its entries, since its keys may be of any type.
+		list := u.field(n.children[0]).([]any)
+		for i := 0; i < len(list) && len(inner) == 1; i++ {
+			list[i] = list[i].(map[string]any)[inner[0].Name]
+		}
+		return list
+	}
+	fields := map[string]any{}
+	for _, child := range n.children {
+		fields[child.Name] = u.field(child)
+	}
+	return fields
+}
+
+func (n *node) show(plain []byte) any {
+	v := parquet.Kind(n.Type.V).Value(plain)
+	var integer int64
+	switch n.Type.V {
+	case footer.Boolean:
+		return v.Boolean()
+	case footer.Float:
+		return showFloat(float64(v.Float()), 32)
+	case footer.Double:
+		return showFloat(v.Double(), 64)
+	case footer.Int32:
+		if integer = int64(v.Int32()); n.unsigned() {
+			return v.Uint32()
+		}
+	case footer.Int64:
+		if integer = v.Int64(); n.unsigned() {
+			return v.Uint64()
+		}
+	case footer.Int96:
+		const julianDayOf1970 = 2440588
+		day := time.Unix((int64(binary.LittleEndian.Uint32(plain[8:]))-julianDayOf1970)*86400, 0)
+		return day.Add(time.Duration(binary.LittleEndian.Uint64(plain))).UTC().Format(localTime)
+	default:
+	}
+	isInteger := n.Type.V == footer.Int32 || n.Type.V == footer.Int64
+	switch t := n.logical.(type) {
+	case *footer.StringType, *footer.EnumType, *footer.JsonType:
+		return string(plain)
+	case *footer.UUIDType:
+		return fmt.Sprintf("%x-%x-%x-%x-%x", plain[:4], plain[4:6], plain[6:8], plain[8:10], plain[10:])
+	case *footer.DateType:
+		return arrow.Date32(integer).FormattedString()
+	case *footer.TimeType:
+		return arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()]).Format("15:04:05.999999999")
+	case *footer.TimestampType:
+		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
+		if t.IsAdjustedToUTC {
+			return at.Format(time.RFC3339Nano)
+		}
+		return at.Format(localTime)
+	case *footer.DecimalType:
+		unscaled := big.NewInt(integer)
+		if !isInteger && unscaled.SetBytes(plain).BitLen() == 8*len(plain) {
+			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(plain))))
+		}
+		// With an exponent, a damaged scale costs no memory.
+		if t.Scale < 0 || t.Scale > 76 {
+			return json.Number(fmt.Sprintf("%ve%d", unscaled, -t.Scale))
+		}
+		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(t.Scale)), nil)
+		return json.Number(new(big.Rat).SetFrac(unscaled, unit).FloatString(int(t.Scale)))
+	}
+	if isInteger {
+		return integer
+	}
+	return append([]byte{}, plain...)
+}
+
+const localTime = "2006-01-02T15:04:05.999999999"
+
+// showFloat gives as strings the values for which JSON has no number.
+func showFloat(f float64, bits int) any {
+	text := strconv.FormatFloat(f, 'g', -1, bits)
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return text
+	}
+	return json.Number(text)
+}

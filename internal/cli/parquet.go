@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// uploadParquet stores each file as it is, as one run.
+func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete {
+		return nil, usagef("table %q takes only Parquet files, by name, and without --key or --delete", c.Table)
+	}
+	var runs []*tampv1.Run
+	for i, name := range c.Files {
+		file, err := uploadParquetFile(ctx, conn, store, ingest, name, fmt.Sprintf("%d.parquet", i))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		runs = append(runs, &tampv1.Run{Partition: c.Partition, Window: c.Window, Files: []*tampv1.File{file}})
+	}
+	return runs, nil
+}
+
+func uploadParquetFile(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest, path, name string) (*tampv1.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return parquet.Upload(ctx, conn.Client, store, ingest, name, file, info.Size())
+}
+
+// scanParquet prints JSON with or without --json, since columns may be nested.
+func (c *scanCmd) scanParquet(ctx context.Context, out *console, store worker.Store, snapshot *client.Snapshot) error {
+	if c.Key+c.MinKey+c.MaxKey != "" {
+		return usagef("the keys of Parquet table %q are not text; filter it by partition or window, or query it as in docs/python.md", c.Table)
+	}
+	w := bufio.NewWriter(out.stdout)
+	var rows uint64
+	err := parquet.Scan(ctx, store, snapshot.Table.Spec, snapshot.Runs, func(_ *tampv1.Run, columns map[string]any) error {
+		return c.count(&rows, printJSON(w, columns))
+	})
+	return errors.Join(c.scanError(out, snapshot, rows, err), w.Flush())
+}
