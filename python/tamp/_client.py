@@ -1,0 +1,251 @@
+import base64
+import contextlib
+import functools
+import json
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Self
+from urllib.parse import quote, urlencode
+
+import pyarrow as pa
+
+from ._columns import Columns, admit, columns_of, schema_of
+from ._errors import BadDataError, Error, NoVerdictError, RefusedError
+from ._lease import Lease
+from ._nodes import Message, Nodes
+from ._run import SortedRows, sort_types
+from ._snapshot import File, Snapshot
+from ._store import Store
+
+# Those of "tamp up".
+_DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+_MAX_LEASES = 3
+
+
+@dataclass(frozen=True)
+class Appended:
+    """version is the first that has the rows. It is None for a duplicate, which added nothing."""
+
+    version: int | None
+
+    @property
+    def duplicate(self) -> bool:
+        return self.version is None
+
+
+class Client:
+    """A cluster's Parquet tables. Threads may share it.
+
+    cluster, credential and ca default to TAMP_CLUSTER, TAMP_CREDENTIAL and TAMP_CA, as for the tamp command.
+    The last two name files, and a credential turns TLS on. timeout is in seconds, for each call to the cluster with
+    its retries. filesystem replaces the S3 client that is made from the cluster's settings and the AWS_ variables.
+    """
+
+    def __init__(
+        self,
+        cluster: str | Sequence[str] | None = None,
+        *,
+        credential: str | os.PathLike[str] | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = 60,
+        filesystem: "pa.fs.FileSystem | None" = None,
+    ) -> None:
+        if cluster is None:
+            cluster = os.environ.get("TAMP_CLUSTER") or _DEFAULT_CLUSTER
+        self._nodes = Nodes(
+            cluster.replace(",", " ").split() if isinstance(cluster, str) else cluster,
+            os.fspath(credential) if credential else os.environ.get("TAMP_CREDENTIAL"),
+            os.fspath(ca) if ca else os.environ.get("TAMP_CA") or None,
+            timeout,
+        )
+        self._filesystem = filesystem
+
+    def close(self) -> None:
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @functools.cached_property
+    def _store(self) -> Store:
+        # Only used after a call that a serving node answered, and that node is asked first.
+        settings = self._nodes.call("GET", "/v1/status").get("settings", {})
+        return Store(settings.get("store", {}), self._filesystem)
+
+    def create_table(
+        self, table: str, schema: pa.Schema, *, sort_by: Sequence[str], policy: Mapping[str, int] | None = None
+    ) -> None:
+        """Makes a table. If it exists with this sort_by, any new columns are added and its policy stays as it is.
+
+        policy has the fields of the API's Policy, such as {"fan_in": 4}.
+        """
+        if isinstance(sort_by, str) or not sort_by:
+            raise ValueError('sort_by is a list of columns, such as ["host", "time"]')
+        columns = columns_of(schema)
+        sort_types(columns, sort_by)
+        spec = {
+            "name": table,
+            "format": "parquet",
+            "merge_rule": "MERGE_RULE_APPEND_ONLY",
+            "policy": dict(policy or {}),
+            "format_options": _options_text(sort_by, columns),
+        }
+        try:
+            self._nodes.call("POST", "/v1/tables", spec)
+        except RefusedError as refusal:
+            if refusal.code != "EXISTS":
+                raise
+            self._declare(table, sort_by, columns)
+
+    def _declare(self, table: str, sort_by: Sequence[str], columns: Columns) -> None:
+        while True:
+            current = self._nodes.call("GET", _path(table))["table"]
+            sorted_by, declared = _options(current["spec"])
+            if sorted_by != list(sort_by):
+                raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {sorted_by}")
+            if (wider := admit(declared, columns)) == declared:
+                return
+            change = {"id": current["id"], "revision": current["revision"]}
+            try:
+                self._nodes.call("PATCH", _path(table), change | {"format_options": _options_text(sort_by, wider)})
+                return
+            except RefusedError as refusal:
+                if refusal.code == "DENIED":
+                    new = [name for name in wider if name not in declared]
+                    reason = f"columns {new} are new, and {refusal}. Have an admin call create_table with them"
+                    raise RefusedError(refusal.code, reason) from None
+                if refusal.code != "CONFLICT":
+                    raise
+
+    def sequence(self, table: str, producer: str) -> int:
+        """Returns the last sequence that the producer committed, or 0."""
+        return int(self._nodes.call("GET", _path(table) + "?" + urlencode({"producer": producer}))["sequence"])
+
+    def append(
+        self,
+        table: str,
+        rows: pa.Table,
+        *,
+        producer: str = "",
+        sequence: int = 0,
+        partition: str = "",
+        window: int = 0,
+    ) -> Appended:
+        """Sorts the rows and adds them in one transaction.
+
+        With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
+        """
+        if bool(producer) != bool(sequence):
+            raise ValueError("give a producer and a sequence from 1 together")
+        if not isinstance(rows, pa.Table):
+            rows = pa.table(rows)
+        if not rows.num_rows:
+            raise BadDataError("there are no rows to append")
+        for _ in range(_MAX_LEASES):
+            try:
+                lease = Lease(self._nodes, _path(table) + "/ingests")
+            except NoVerdictError as error:
+                raise Error(f"nothing was added: {error}") from None
+            with contextlib.closing(lease):
+                run = {"partition": partition, "window": window, "files": self._upload(lease, rows)}
+                verdict = self._commit(lease, {"runs": [run], "producer": producer, "sequence": sequence})
+            match verdict["kind"].removeprefix("VERDICT_KIND_"):
+                case "COMMITTED" | "ALREADY_COMMITTED":
+                    return Appended(int(verdict["version"]))
+                case "DUPLICATE":
+                    return Appended(None)
+                case "LATE":
+                    continue  # That lease can never commit, so another cannot double the rows.
+                case "INVALID":
+                    raise RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
+                case _:
+                    raise _no_verdict("the cluster no longer remembers the lease", producer)
+        raise Error(f'nothing was added: {_MAX_LEASES} leases in a row ended before their commit. See "tamp status"')
+
+    def _upload(self, lease: Lease, rows: pa.Table) -> list[Message]:
+        spec = lease.granted["table"]
+        sort_by, declared = _options(spec)
+        columns = columns_of(rows.schema)
+        # Columns are only ever added, so rows that fit the lease's spec fit every later one.
+        adds_columns = admit(declared, columns) != declared
+        files: list[Message] = []
+        try:
+            for part in SortedRows(rows, columns, sort_by).parts(int(spec["policy"]["target_file_bytes"])):
+                path = f"{lease.granted['prefix']}{len(files)}.parquet"
+                self._store.put(path, part.data)
+                lease.progress += 1
+                first, last = (base64.b64encode(key).decode() for key in (part.min_key, part.max_key))
+                files.append(
+                    {"path": path, "bytes": len(part.data), "rows": part.rows, "min_key": first, "max_key": last}
+                )
+            # Last, so that rows that are refused leave no column behind.
+            if adds_columns:
+                self._declare(spec["name"], sort_by, columns)
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+            raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
+        except NoVerdictError as error:
+            raise Error(f"nothing was added: {error}") from None
+        return files
+
+    def _commit(self, lease: Lease, result: Message) -> Message:
+        try:
+            verdict = self._nodes.call("POST", "/v1/commit", result | {"token": lease.granted["token"]})
+        except NoVerdictError as error:
+            raise _no_verdict(str(error), result["producer"]) from None
+        if verdict["kind"] != "VERDICT_KIND_INVALID":
+            lease.forget()
+        return verdict
+
+    def snapshot(
+        self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None
+    ) -> Snapshot:
+        """Pins and lists a version that has every append acknowledged so far. Close it when done."""
+        filters = {"partition": partition, "min_window": min_window, "max_window": max_window}
+        query = urlencode({name: value for name, value in filters.items() if value is not None})
+        pin = Lease(self._nodes, _path(table) + "/pins")
+        try:
+            parts = [line["result"] for line in self._nodes.stream("GET", f"{_path(table)}/files?{query}")]
+            store, listed = self._store, parts[0]["table"]
+            files = [
+                File(
+                    f"{store.bucket}/{f['path']}", int(f["bytes"]), int(f["rows"]), run["partition"], int(run["window"])
+                )
+                for part in parts
+                for run in part["runs"]
+                for f in run["files"]
+            ]
+            _, declared = _options(listed["spec"])
+            if files and not declared:
+                raise Error(f"table {table!r} has files but declares no columns. Call create_table with their schema")
+            return Snapshot(pin, store, table, int(listed["version"]), schema_of(declared), files)
+        except BaseException:
+            pin.close()
+            raise
+
+
+def _no_verdict(cause: str, producer: str) -> NoVerdictError:
+    step = "Repeat the append" if producer else "Look for them before you repeat it; with a producer, a repeat is safe"
+    return NoVerdictError(f"the rows may or may not have been added: {cause}. {step}")
+
+
+def _path(table: str) -> str:
+    # A bare "." or ".." would be taken for a step in the path.
+    return "/v1/tables/" + quote(table, safe="").replace(".", "%2E")
+
+
+def _options(spec: Message) -> tuple[list[str], Columns]:
+    if spec["format"] != "parquet":
+        raise Error(f"table {spec['name']!r} has the format {spec['format']!r}, and this package is for Parquet")
+    try:
+        options = json.loads(spec["format_options"])
+        return list(options["sort_by"]), dict(options.get("columns") or {})
+    except (ValueError, KeyError, TypeError) as error:
+        raise Error(f"table {spec['name']!r} has unusable format options ({error!r}). See docs/parquet.md") from error
+
+
+def _options_text(sort_by: Sequence[str], columns: Columns) -> str:
+    return json.dumps({"sort_by": list(sort_by), "columns": columns}, ensure_ascii=False, separators=(",", ":"))

@@ -1,0 +1,22 @@
+class Error(Exception):
+    """The base of Tamp's errors. An append that raises one added nothing, unless it is a NoVerdictError."""
+
+
+class NoVerdictError(Error):
+    """The cluster's answer did not arrive. The call may have taken effect, or may yet."""
+
+
+class BadDataError(Error):
+    """The rows or their schema do not fit the table."""
+
+
+class RefusedError(Error):
+    """The cluster did not carry out the call. code is the API's, such as NOT_FOUND, EXISTS or DENIED."""
+
+    def __init__(self, code: str, reason: str) -> None:
+        super().__init__(code, reason)
+        self.code = code
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return self.reason

@@ -1,0 +1,50 @@
+import contextlib
+import threading
+
+from ._errors import Error
+from ._nodes import Message, Nodes
+
+# How long a release may take. The lease expires anyway.
+_RELEASE_TIMEOUT = 2.0
+
+
+class Lease:
+    """An ingest or a pin, renewed until it is closed. Only the cluster's word ends it: an outage does not."""
+
+    def __init__(self, nodes: Nodes, path: str) -> None:
+        self.granted: Message = nodes.call("POST", path)
+        self.progress = 0
+        # Why the cluster closed the lease, once it has.
+        self.lost: str | None = None
+        self._nodes = nodes
+        self._closed = threading.Event()
+        threading.Thread(target=self._renew, name="tamp-lease", daemon=True).start()
+
+    @property
+    def closed(self) -> bool:
+        return self._closed.is_set()
+
+    def _renew(self) -> None:
+        duration = int(self.granted["duration_ms"]) / 1000
+        wait = duration / 3
+        while not self._closed.wait(wait):
+            request = {"token": self.granted["token"], "progress": self.progress}
+            try:
+                verdict = self._nodes.call("POST", "/v1/renew", request, timeout=duration)
+            except Error:
+                wait = duration / 30
+                continue
+            if verdict["kind"] != "VERDICT_KIND_RENEWED":
+                self.lost = verdict["reason"] or "it expired"
+                return
+            wait = duration / 3
+
+    def forget(self) -> None:
+        """Stops renewing a lease that a verdict has closed."""
+        self._closed.set()
+
+    def close(self) -> None:
+        if not self.closed:
+            self.forget()
+            with contextlib.suppress(Error):
+                self._nodes.call("POST", "/v1/release", {"token": self.granted["token"]}, timeout=_RELEASE_TIMEOUT)

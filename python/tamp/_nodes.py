@@ -1,0 +1,154 @@
+"""Calls over HTTP/JSON, by the rules for a client in docs/api.md."""
+
+import http.client
+import json
+import os
+import random
+import re
+import ssl
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from ._errors import Error, NoVerdictError, RefusedError
+
+Message = dict[str, Any]
+
+# A node may be silent for this long. It doubles with each round of failures, in case all are slow.
+_FIRST_PATIENCE = 1.0
+_MAX_PATIENCE = 16.0
+_MAX_IDLE_CONNECTIONS = 8
+_CODES = {400: "BAD_REQUEST", 401: "DENIED", 403: "DENIED", 404: "NOT_FOUND", 413: "BAD_REQUEST"}
+
+
+class _TryAgainError(Exception):
+    """throttled is the time to wait, if the node said for certain that it did nothing."""
+
+    def __init__(self, reason: str, throttled: float | None = None) -> None:
+        super().__init__(reason)
+        self.throttled = throttled
+
+
+class Nodes:
+    """The coordinators. It is safe for threads, and across a fork."""
+
+    def __init__(self, addresses: Sequence[str], credential: str | None, ca: str | None, timeout: float) -> None:
+        if not addresses or not all(re.fullmatch(r"[^/\s]+:\d{1,5}", address) for address in addresses):
+            raise ValueError(f"{addresses!r} are not nodes' addresses; give HOST:PORT, such as 127.0.0.1:7400")
+        if ca and not credential:
+            raise ValueError("ca is for a secured cluster, which also needs a credential")
+        self._addresses = list(addresses)
+        self._timeout = timeout
+        self._headers = {"Content-Type": "application/json"}
+        self._tls = None
+        if credential:
+            self._headers["Authorization"] = "Bearer " + _read_secret(credential)
+            self._tls = ssl.create_default_context(cafile=ca)
+        self._preferred = random.randrange(len(addresses))
+        self._lock = threading.Lock()
+        # By process too: one that shared a socket with its parent could read the parent's answer.
+        self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
+
+    def close(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.close()
+
+    def call(self, method: str, path: str, body: Message | None = None, timeout: float | None = None) -> Message:
+        return self.stream(method, path, body, timeout)[0]
+
+    def stream(
+        self, method: str, path: str, body: Message | None = None, timeout: float | None = None
+    ) -> list[Message]:
+        """Asks one node after another, until one gives a whole answer."""
+        payload = None if body is None else json.dumps(body).encode()
+        deadline = time.monotonic() + (timeout or self._timeout)
+        at, failures = self._preferred, 0
+        troubles: dict[str, str] = {}
+        while (left := deadline - time.monotonic()) > 0:
+            address = self._addresses[at]
+            rounds = min(failures // len(self._addresses), 8)
+            try:
+                answer = self._ask(
+                    address, method, path, payload, min(_FIRST_PATIENCE * 2**rounds, _MAX_PATIENCE, left)
+                )
+            except Error as error:
+                # A refusal of a repeated commit says nothing about the earlier tries.
+                if failures and path == "/v1/commit":
+                    raise NoVerdictError(f"one node gave no answer, and the next: {error}") from error
+                raise
+            except _TryAgainError as trouble:
+                troubles[address] = f"{address}: {trouble}"
+                pause = trouble.throttled
+                if pause is None:
+                    failures += 1
+                    at = self._preferred = (at + 1) % len(self._addresses)
+                    pause = 0 if failures % len(self._addresses) else min(0.05 * 2**rounds, 0.5)
+                time.sleep(max(0, min(pause * random.uniform(1, 1.5), deadline - time.monotonic())))
+            else:
+                return answer
+        raise NoVerdictError(f'the cluster did not answer in time ({"; ".join(troubles.values())}). See "tamp status"')
+
+    def _ask(self, address: str, method: str, path: str, payload: bytes | None, patience: float) -> list[Message]:
+        connection = self._connection(address)
+        connection.timeout = patience
+        try:
+            if connection.sock:
+                connection.sock.settimeout(patience)
+            connection.request(method, path, payload, self._headers)
+            response = connection.getresponse()
+            text = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                raise Error(f"{address} is not trusted: {error.verify_message}. Give the cluster's ca.crt") from error
+            raise _TryAgainError(str(error) or type(error).__name__) from error
+        with self._lock:
+            idle = self._idle.setdefault((os.getpid(), address), [])
+            if len(idle) < _MAX_IDLE_CONNECTIONS:
+                idle.append(connection)
+            else:
+                connection.close()
+        return _decode(response.status, text)
+
+    def _connection(self, address: str) -> http.client.HTTPConnection:
+        with self._lock:
+            if idle := self._idle.get((os.getpid(), address)):
+                return idle.pop()
+        if self._tls:
+            return http.client.HTTPSConnection(address, context=self._tls)
+        return http.client.HTTPConnection(address)
+
+
+def _decode(status: int, text: bytes) -> list[Message]:
+    try:
+        messages: list[Message] = [json.loads(line) for line in text.splitlines()]
+    except ValueError:
+        messages = []
+    # A stream that fails part-way has already sent its 200.
+    if status == 200 and messages and "error" not in messages[-1]:
+        return messages
+    error = messages[-1].get("error", messages[-1]) if messages else {}
+    reason = error.get("message") or text[:300].decode(errors="replace").strip() or f"HTTP {status}"
+    code, wait_ms = _CODES.get(status), 0
+    for detail in error.get("details", []):
+        if detail["@type"].endswith("/tamp.v1.Refusal"):
+            code, wait_ms = detail["code"].removeprefix("REFUSAL_CODE_"), int(detail["retry_after_ms"])
+    if code == "THROTTLED":
+        raise _TryAgainError(reason, throttled=max(wait_ms / 1000, 0.01))
+    raise RefusedError(code, reason) if code else _TryAgainError(reason)
+
+
+def _read_secret(path: str) -> str:
+    """No error quotes the secret, also when it is given in place of its file."""
+    form = re.compile(r"tamp_[0-9a-f]{64}")
+    if form.fullmatch(path.strip()):
+        raise ValueError("credential names a file that holds the secret, and is not the secret itself")
+    secret = Path(path).read_text(encoding="ascii", errors="replace").strip()
+    if not form.fullmatch(secret):
+        raise ValueError(f'{path} is not a credential; make one with "tamp credential create"')
+    return secret

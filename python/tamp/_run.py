@@ -1,0 +1,124 @@
+"""Sorts rows and cuts them into the files of one run. docs/parquet.md defines the keys."""
+
+import bisect
+import math
+import struct
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from ._columns import Columns, schema_of
+from ._errors import BadDataError
+
+_MAX_KEY_BYTES = 4096
+_ROW_GROUP_BYTES = 32 << 20
+_SIGN = 1 << 63
+_WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+
+
+@dataclass(frozen=True)
+class Part:
+    data: pa.Buffer
+    rows: int
+    min_key: bytes
+    max_key: bytes
+
+
+def sort_types(columns: Columns, sort_by: Sequence[str]) -> list[pa.DataType]:
+    """Returns the types in which the sort columns are stored."""
+    kinds = []
+    for name in sort_by:
+        if name not in columns:
+            raise BadDataError(f"sort column {name!r} is missing")
+        kind = schema_of({name: columns[name]})[0].type
+        if kind.num_fields or kind in (pa.null(), pa.float16()):
+            raise BadDataError(f"column {name!r} is {columns[name]}, by which a table cannot be sorted")
+        kinds.append(kind)
+    return kinds
+
+
+class SortedRows:
+    def __init__(self, rows: pa.Table, columns: Columns, sort_by: Sequence[str]) -> None:
+        keys = [_as_stored(rows[name], kind) for name, kind in zip(sort_by, sort_types(columns, sort_by), strict=True)]
+        if (longest := _longest_key(keys)) > _MAX_KEY_BYTES:
+            raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
+        names = [str(i) for i in range(len(keys))]
+        self._order = pc.sort_indices(pa.table(keys, names), [(name, "ascending") for name in names])
+        self._keys = keys
+        # Arrow cannot reorder views.
+        fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
+        if any(map(_is_view, rows.schema)):
+            rows = rows.cast(pa.schema(fields, rows.schema.metadata))
+        self._rows = rows.take(self._order)
+
+    def _key(self, row: int) -> bytes:
+        at = self._order[row].as_py()
+        return b"".join(_encode(column[at].as_py(), column.type) for column in self._keys)
+
+    def parts(self, target_bytes: int) -> Iterator[Part]:
+        count = self._rows.num_rows
+        step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, self._rows.nbytes))
+        end = 0
+        while end < count:
+            start, sink = end, pa.BufferOutputStream()
+            with pq.ParquetWriter(sink, self._rows.schema, compression="zstd", write_page_checksum=True) as writer:
+                while end == start or (end < count and sink.tell() < target_bytes):
+                    group, end = end, min(end + step, count)
+                    # The files of a run must not share a key.
+                    end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
+                    writer.write_table(self._rows.slice(group, end - group))
+            yield Part(sink.getvalue(), end - start, self._key(start), self._key(end - 1))
+
+
+def _is_view(field: pa.Field) -> bool:
+    return bool(pa.types.is_string_view(field.type) or pa.types.is_binary_view(field.type))
+
+
+def _as_stored(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """Returns booleans, numbers or bytes, in Parquet's unit."""
+    if isinstance(column.type, pa.BaseExtensionType):
+        column = column.cast(column.type.storage_type)
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if isinstance(kind, pa.BaseExtensionType):
+        kind = kind.storage_type
+    if kind in (pa.string(), pa.binary()) or pa.types.is_fixed_size_binary(kind):
+        return column.cast(pa.large_binary())
+    column = column.cast(kind)
+    return column.cast(f"int{kind.bit_width}") if pa.types.is_temporal(kind) else column
+
+
+def _longest_key(keys: Sequence[pa.ChunkedArray]) -> int:
+    def lengths(column: pa.ChunkedArray) -> Any:
+        if column.type == pa.large_binary():
+            return pc.add(pc.add(pc.binary_length(column), pc.count_substring(column, "\0")), 3).fill_null(1)
+        width = 33 if pa.types.is_decimal(column.type) else 2 if column.type == pa.bool_() else 9
+        return pc.if_else(column.is_valid(), width, 1)
+
+    total = lengths(keys[0])
+    for column in keys[1:]:
+        total = pc.add(total, lengths(column))
+    return int(pc.max(total).as_py())
+
+
+def _encode(value: Any, kind: pa.DataType) -> bytes:
+    if value is None:
+        return b"\1"
+    if isinstance(value, bytes):
+        return b"\0" + value.replace(b"\0", b"\0\xff") + b"\0\0"
+    if isinstance(value, bool):
+        return bytes([0, value])
+    if isinstance(value, int):
+        return b"\0" + (value if pa.types.is_unsigned_integer(kind) else value + _SIGN).to_bytes(8)
+    if isinstance(value, float):
+        if math.isnan(value):
+            return b"\0" + b"\xff" * 8
+        bits = int.from_bytes(struct.pack(">d", value)) | _SIGN
+        return b"\0" + (bits ^ (2**64 - 1) if value < 0 else bits).to_bytes(8)
+    # Decimal's own arithmetic would round to 28 digits.
+    numerator, denominator = value.as_integer_ratio()
+    return b"\0" + int(numerator * 10**kind.scale // denominator + 2**255).to_bytes(32)

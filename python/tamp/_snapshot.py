@@ -1,0 +1,64 @@
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Self
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+
+from ._errors import Error
+from ._lease import Lease
+from ._store import Store
+
+if TYPE_CHECKING:
+    import duckdb
+
+
+@dataclass(frozen=True)
+class File:
+    """path is BUCKET/KEY, as the snapshot's filesystem takes it."""
+
+    path: str
+    bytes: int
+    rows: int
+    partition: str
+    window: int
+
+
+class Snapshot:
+    """One version of a table, from Client.snapshot. Its files stay in the store until it is closed."""
+
+    def __init__(
+        self, pin: Lease, store: Store, table: str, version: int, schema: pa.Schema, files: list[File]
+    ) -> None:
+        self.table = table
+        self.version = version
+        self.schema = schema
+        self.files = files
+        self.filesystem = store.filesystem
+        self._pin = pin
+
+    def dataset(self) -> ds.Dataset:
+        """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
+        if self._pin.closed or self._pin.lost:
+            cause = "is closed" if self._pin.closed else f"lost its pin ({self._pin.lost})"
+            raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
+        parquet = ds.ParquetFileFormat(page_checksum_verification=True)
+        fragments = [parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes) for file in self.files]
+        return ds.FileSystemDataset(fragments, self.schema, parquet, self.filesystem)
+
+    def duckdb(self) -> "duckdb.DuckDBPyConnection":
+        """Returns a new connection with the table as a view. It needs no extension, and downloads none."""
+        import duckdb
+
+        connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+        return connection.register(self.table, self.dataset())
+
+    def close(self) -> None:
+        self._pin.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if error and self._pin.lost:
+            error.add_note(f"The snapshot had lost its pin ({self._pin.lost}), so its files may be gone.")
+        self.close()

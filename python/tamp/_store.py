@@ -1,0 +1,65 @@
+import contextlib
+import os
+import threading
+from collections.abc import Iterator
+from urllib.parse import urlsplit
+
+import pyarrow as pa
+import pyarrow.fs
+
+from ._errors import Error
+from ._nodes import Message
+
+_DISABLED = "AWS_EC2_METADATA_DISABLED"
+_environment = threading.Lock()
+
+
+@contextlib.contextmanager
+def _metadata_only_if_configured() -> Iterator[None]:
+    """The AWS SDK's only switch is a variable, which it reads while a client is made.
+
+    It is put back afterwards, so that the program's other AWS clients keep their instance role.
+    """
+    with _environment:
+        before = os.environ.get(_DISABLED)
+        if not os.environ.get("AWS_EC2_METADATA_SERVICE_ENDPOINT"):
+            os.environ[_DISABLED] = "true"
+        try:
+            yield
+        finally:
+            if before is None:
+                os.environ.pop(_DISABLED, None)
+            else:
+                os.environ[_DISABLED] = before
+
+
+class Store:
+    """The cluster's bucket."""
+
+    def __init__(self, settings: Message, filesystem: pa.fs.FileSystem | None = None) -> None:
+        if not settings.get("endpoint"):
+            raise Error('the cluster has no object store. See "tamp config"')
+        self.bucket: str = settings["bucket"]
+        if filesystem is None:
+            endpoint = urlsplit(settings["endpoint"])
+            with _metadata_only_if_configured():
+                filesystem = pa.fs.S3FileSystem(
+                    scheme=endpoint.scheme,
+                    endpoint_override=endpoint.netloc,
+                    region=settings["region"] or "us-east-1",
+                    allow_delayed_open=True,  # A small file then takes one request, not three.
+                    connect_timeout=10,
+                    request_timeout=30,
+                    retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=5),
+                )
+        self.filesystem = filesystem
+
+    def put(self, key: str, data: pa.Buffer) -> None:
+        try:
+            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+                stream.write(data)
+        except OSError as error:
+            raise Error(
+                f"nothing was added, because an upload failed: {error}\n"
+                "Check the store, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials"
+            ) from error

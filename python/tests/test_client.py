@@ -1,0 +1,214 @@
+import http.server
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+import tamp
+from tamp import _nodes, _store
+
+ROWS = pa.table({"k": [2, 1], "v": ["b", "a"]})
+Command = Callable[..., str]
+
+
+def count(client: tamp.Client, table: str) -> int:
+    with client.snapshot(table) as snapshot:
+        return int(snapshot.dataset().to_table().num_rows)
+
+
+@pytest.fixture
+def events(client: tamp.Client, table: str) -> str:
+    client.create_table(table, ROWS.schema, sort_by=["k"])
+    return table
+
+
+def test_a_replayed_append_adds_nothing(client: tamp.Client, events: str) -> None:
+    assert count(client, events) == 0
+    assert client.append(events, ROWS, producer="a&b", sequence=1) == tamp.Appended(1)
+    assert client.append(events, ROWS, producer="a&b", sequence=1).duplicate
+    with pytest.raises(tamp.RefusedError, match="2 is next"):
+        client.append(events, ROWS, producer="a&b", sequence=3)
+    assert (client.sequence(events, "a&b"), count(client, events)) == (1, 2)
+
+
+@pytest.mark.parametrize(
+    ("rows", "cause"),
+    [
+        (ROWS.slice(0, 0), "no rows"),
+        (pa.table({"v": ["a"]}), "sort column 'k' is missing"),
+        (pa.table({"k": [1], "v": [1]}), "'v' is INT64, but the table's is BYTE_ARRAY/STRING; cast it to string"),
+        (ROWS.append_column(pa.field("n", pa.int8(), nullable=False), pa.array([1, 2], pa.int8())), "make it nullable"),
+        (ROWS.append_column("v", ROWS["v"]), "two columns"),
+        (ROWS.append_column("s", pa.array([{}, {}])), "cannot store"),
+    ],
+    ids=range(6),
+)
+def test_bad_rows_are_refused_with_the_cause(client: tamp.Client, events: str, rows: pa.Table, cause: str) -> None:
+    with pytest.raises(tamp.BadDataError, match=cause):
+        client.append(events, rows)
+    with client.snapshot(events) as snapshot:
+        assert (snapshot.files, snapshot.schema) == ([], ROWS.schema)
+
+
+def test_keys_may_take_4096_bytes(client: tamp.Client, table: str) -> None:
+    client.create_table(table, ROWS.schema, sort_by=["k", "v"])
+    client.append(table, pa.table({"k": [1], "v": ["\0" + "x" * 4082]}))
+    with pytest.raises(tamp.BadDataError, match="4097 bytes"):
+        client.append(table, pa.table({"k": [1, 2, 3], "v": ["a", "\0" + "x" * 4083, "z"]}))
+
+
+def test_large_appends_split_between_keys(client: tamp.Client, command: Command, table: str) -> None:
+    rows = pa.table({"k": [i % 50 for i in range(20_000)], "v": [str(i) for i in range(20_000)]})
+    client.create_table(table, rows.schema, sort_by=["k"], policy={"target_file_bytes": 4000})
+    client.append(table, rows)
+    with client.snapshot(table) as snapshot:
+        assert len(snapshot.files) > 3
+        assert snapshot.dataset().to_table() == rows.sort_by("k")
+    assert len(command("scan", table).splitlines()) == 20_000
+
+
+@pytest.mark.parametrize("name", ["..", "a/b c?d#é%2F:e"])
+def test_names_stay_text(client: tamp.Client, name: str) -> None:
+    client.create_table(name, ROWS.schema, sort_by=["k"])
+    for window in (-1, 0, 1):
+        client.append(name, ROWS, partition="x&y", window=window)
+    with client.snapshot(name, partition="x&y", max_window=0) as snapshot, snapshot.duckdb() as db:
+        assert [file.window for file in snapshot.files] == [-1, 0]
+        assert db.sql(f'SELECT count(*) FROM "{name}"').fetchall() == [(4,)]
+
+
+def test_a_table_cannot_be_created_with_another_order(client: tamp.Client, events: str) -> None:
+    with pytest.raises(tamp.RefusedError, match="is sorted by"):
+        client.create_table(events, ROWS.schema, sort_by=["v"])
+
+
+@pytest.mark.parametrize("lost", [1, 10**9])
+def test_a_lost_answer_is_no_verdict(
+    client: tamp.Client, events: str, lost: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ask = _nodes.Nodes._ask
+    commits = 0
+
+    def lossy(nodes: _nodes.Nodes, address: str, method: str, path: str, *rest: Any) -> list[_nodes.Message]:
+        nonlocal commits
+        answer = ask(nodes, address, method, path, *rest)
+        if path == "/v1/commit" and (commits := commits + 1) <= lost:
+            raise _nodes._TryAgainError("lost")
+        return answer
+
+    monkeypatch.setattr(_nodes.Nodes, "_ask", lossy)
+    if lost == 1:
+        assert client.append(events, ROWS) == tamp.Appended(1)
+    else:
+        with pytest.raises(tamp.NoVerdictError, match="may or may not"), tamp.Client(timeout=3) as hasty:
+            hasty.append(events, ROWS)
+    assert count(client, events) == 2
+
+
+def test_a_slow_upload_keeps_its_lease(client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    put, keys = _store.Store.put, []
+
+    def slow(store: _store.Store, key: str, data: pa.Buffer) -> None:
+        keys.append(key)
+        time.sleep(7)
+        put(store, key, data)
+
+    monkeypatch.setattr(_store.Store, "put", slow)
+    client.append(events, ROWS)
+    assert (len(keys), count(client, events)) == (1, 2)
+
+
+def test_a_late_append_takes_another_lease(client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    upload = tamp.Client._upload
+
+    def expire_once(self: tamp.Client, lease: Any, rows: pa.Table) -> list[_nodes.Message]:
+        monkeypatch.undo()
+        lease.close()
+        return upload(self, lease, rows)
+
+    monkeypatch.setattr(tamp.Client, "_upload", expire_once)
+    assert client.append(events, ROWS) == tamp.Appended(1)
+    assert count(client, events) == 2
+
+
+def test_a_silent_node_is_left(events: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        cluster = f"127.0.0.1:{silent.getsockname()[1]},{os.environ['TAMP_CLUSTER']}"
+        with tamp.Client(cluster) as client:
+            client._nodes._preferred = 0
+            assert client.append(events, ROWS) == tamp.Appended(1)
+
+
+@pytest.mark.parametrize("rest", [b'{"error":{"code":14,"message":"gone"}}', b'{"result":{"ru'])
+def test_part_of_a_listing_is_not_used(rest: bytes) -> None:
+    with pytest.raises(_nodes._TryAgainError):
+        _nodes._decode(200, b'{"result":{"runs":[]}}\n' + rest)
+
+
+def test_a_closed_snapshot_gives_no_dataset(client: tamp.Client, events: str) -> None:
+    with client.snapshot(events) as snapshot:
+        pass
+    with pytest.raises(tamp.Error, match="is closed"):
+        snapshot.dataset()
+
+
+def test_roles_and_certificates(client: tamp.Client, command: Command, events: str, tmp_path: Path) -> None:
+    for role in ("reader", "writer"):
+        assert "failed" not in command("credential", "create", role, "--role", role, "--out", str(tmp_path / role))
+    wider = ROWS.append_column("new", ROWS["k"])
+    with tamp.Client(credential=tmp_path / "writer") as writer, tamp.Client(credential=tmp_path / "reader") as reader:
+        writer.append(events, ROWS)
+        with pytest.raises(tamp.RefusedError, match="Have an admin"):
+            writer.append(events, wider)
+        client.create_table(events, wider.schema, sort_by=["k"])
+        writer.append(events, wider)
+        with pytest.raises(tamp.RefusedError, match="needs writer"):
+            reader.append(events, ROWS)
+        assert count(reader, events) == 4
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delenv("TAMP_CA")
+        with pytest.raises(tamp.Error, match="not trusted"), tamp.Client() as distrustful:
+            distrustful.sequence(events, "p")
+        patch.delenv("TAMP_CREDENTIAL")
+        with pytest.raises(tamp.RefusedError, match="secured"), tamp.Client() as plain:
+            plain.sequence(events, "p")
+
+
+# os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.
+PROBE = """
+import os, sys, pyarrow as pa, tamp
+(os.environ.__setitem__ if sys.argv[1] == "configured" else os.putenv)("AWS_EC2_METADATA_SERVICE_ENDPOINT", sys.argv[2])
+try:
+    tamp.Client().append(sys.argv[3], pa.table({"k": [1]}))
+except tamp.Error as error:
+    print(error, os.environ.get("AWS_EC2_METADATA_DISABLED"))
+"""
+
+
+@pytest.mark.parametrize("metadata", ["configured", "not"])
+def test_instance_metadata_is_asked_only_if_configured(events: str, metadata: str, tmp_path: Path) -> None:
+    asked = []
+
+    class Mock(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            asked.append(self.path)
+            self.send_error(404)
+
+        do_PUT = do_GET
+
+    env = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")} | {"HOME": str(tmp_path)}
+    with http.server.HTTPServer(("127.0.0.1", 0), Mock) as mock:
+        threading.Thread(target=mock.serve_forever, daemon=True).start()
+        args = [sys.executable, "-c", PROBE, metadata, f"http://127.0.0.1:{mock.server_port}", events]
+        out = subprocess.run(args, env=env, capture_output=True, text=True, check=True).stdout
+        mock.shutdown()
+    assert "an upload failed" in out and out.endswith(" None\n")
+    assert bool(asked) == (metadata == "configured")
