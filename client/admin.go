@@ -90,6 +90,12 @@ func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tam
 	return unary(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
 }
 
+// CreateBackup returns the id of a complete backup that includes everything acknowledged before the call.
+func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
+	backup, err := unary(ctx, c, tampv1.TampClient.CreateBackup, &tampv1.CreateBackupRequest{Request: randomID()})
+	return backup.GetId(), err
+}
+
 // Status returns the view of any one node that answers. It needs no quorum, and it may be behind.
 func (c *Client) Status(ctx context.Context) (*tampv1.NodeStatus, error) {
 	return unary(ctx, c, tampv1.TampClient.Status, &tampv1.StatusRequest{})

@@ -23,6 +23,9 @@ type InitOptions struct {
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
 	Replicas uint32
 	Settings *tampv1.Settings
+	// Restore is the id of a backup to start from. Shards must be as in the backup, and Settings must give
+	// its store and root. Settings that are zero come from the backup.
+	Restore string
 }
 
 // Init makes a cluster whose members are the client's addresses, in the order given, and returns its genesis.
@@ -79,6 +82,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 func hasRun(state *tampv1.NodeStatus) bool {
 	everywhere := int(state.GetGenesis().GetReplicas()) == len(state.GetGenesis().GetMembers())
 	return state.GetReady() || slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool {
+		if state.GetGenesis().GetRestoredFrom() != "" {
+			return shard.GetAppliedIndex() > 1 // The backup is the first entry.
+		}
 		return shard.GetTables() > 0 || everywhere && shard.GetAppliedIndex() > 0
 	})
 }
@@ -106,7 +112,7 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	}
 	genesis := &tampv1.Genesis{
 		ClusterId: randomID(), Incarnation: uint32(randomID()),
-		Shards: cmp.Or(o.Shards, 1), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
+		Shards: cmp.Or(o.Shards, 1), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings, RestoredFrom: o.Restore,
 	}
 	if len(o.PeerAddresses) != 0 {
 		addresses = o.PeerAddresses
@@ -132,6 +138,8 @@ func differs(wanted, has *tampv1.Genesis) string {
 		return fmt.Sprintf("the members %v", has.GetMembers())
 	case wanted.GetShards() != has.GetShards() || wanted.GetReplicas() != has.GetReplicas():
 		return fmt.Sprintf("%d shards of %d replicas", has.GetShards(), has.GetReplicas())
+	case wanted.GetRestoredFrom() != has.GetRestoredFrom():
+		return "its start from " + cmp.Or(has.GetRestoredFrom(), "no backup")
 	case !proto.Equal(settings, before):
 		return fmt.Sprintf("the first settings {%v}", has.GetSettings())
 	}

@@ -27,6 +27,11 @@ var errWrite = errors.New("the write failed")
 // Put implements worker.Store. It reads size bytes from where body stands, once. The object appears
 // whole or not at all.
 func (s *Store) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
+	return s.PutStream(ctx, path, body, size)
+}
+
+// PutStream is Put for a body that cannot seek.
+func (s *Store) PutStream(ctx context.Context, path string, body io.Reader, size int64) error {
 	if size < 0 {
 		return fmt.Errorf("writing %s: no object has %d bytes", path, size)
 	}

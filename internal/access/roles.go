@@ -59,6 +59,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Import_FullMethodName:           admins,
 	tampv1.Tamp_ReleaseUnneeded_FullMethodName:  admins,
 	tampv1.Tamp_CancelJob_FullMethodName:        admins,
+	tampv1.Tamp_CreateBackup_FullMethodName:     admins,
 	tampv1.Tamp_Init_FullMethodName:             admins,
 	tampv1.Tamp_Configure_FullMethodName:        admins,
 	tampv1.Tamp_Override_FullMethodName:         admins,

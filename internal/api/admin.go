@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/backup"
 	"github.com/quarrystone/tamp/internal/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -56,7 +57,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 }
 
 // Init implements tampv1.TampServer.
-func (s *Service) Init(_ context.Context, req *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
+func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
 	// Unlike the codec, this checks that strings are UTF-8. Every status repeats the genesis.
 	if _, err := proto.Marshal(req); err != nil {
 		return nil, badRequest(err)
@@ -64,7 +65,7 @@ func (s *Service) Init(_ context.Context, req *tampv1.InitRequest) (*tampv1.Node
 	if err := checkStore(req.GetGenesis().GetSettings().GetStore()); err != nil {
 		return nil, err
 	}
-	if err := s.node.Init(req.Genesis, req.Id); err != nil {
+	if err := s.node.InitFrom(req.Genesis, req.Id, backup.Seed(ctx, req.Genesis)); err != nil {
 		return nil, statusOfFault(err)
 	}
 	return s.node.Status(), nil

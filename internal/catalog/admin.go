@@ -22,6 +22,7 @@ var (
 	defaultSettings = &tampv1.Settings{
 		LeaseMs: 10_000, DeleteDelayMs: 600_000, VerdictMemoryMs: 600_000,
 		NoProgressMs: 600_000, MaxPinMs: 3_600_000, Root: "tamp",
+		BackupEveryMs: 3_600_000, BackupsKept: 24,
 	}
 )
 

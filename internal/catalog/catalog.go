@@ -50,6 +50,7 @@ type Catalog struct {
 	waiting  map[uint64]*Job
 	verdicts verdictMemory
 	ledger   ledger
+	backups  backups
 
 	// The rest is derived.
 	gauges      gauges
@@ -72,7 +73,7 @@ type Catalog struct {
 }
 
 type gauges struct {
-	files, pairs, garbage, held, jobs, quarantined int64
+	files, pairs, garbage, held, kept, jobs, quarantined int64
 }
 
 // New returns an empty catalog.
@@ -90,6 +91,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		verdicts:     verdictMemory{pages: map[uint64]*verdictPage{}},
 		dueGarbage:   btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
 		observer:     nobody{},
+		backups:      backups{Backups: &wire.Backups{}},
 	}
 }
 
@@ -110,6 +112,9 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)
+	}
+	if c.backups.opening {
+		c.openHold()
 	}
 	return outcomes
 }
@@ -136,6 +141,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.narrow(op.Narrow)
 	case *wire.Command_Collected:
 		return c.collected(op.Collected)
+	case *wire.Command_Backup:
+		return c.backupStep(op.Backup)
 	case *wire.Command_Reincarnate:
 		return c.reincarnate(op.Reincarnate)
 	case *wire.Command_CreateCredential:
@@ -206,6 +213,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	if oldest, ok := c.dueGarbage.Min(); ok && oldest.dueMs <= c.timeMs {
 		s.GarbageOverdueMs = uint64(max(1, c.timeMs-oldest.dueMs))
 	}
+	c.describeBackups(s)
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()

@@ -143,6 +143,12 @@ func (c *Catalog) indexGarbage(t *Table) {
 
 // discard makes garbage of packed runs. If a job replaced them, from is its token, and output its run's place.
 func (c *Catalog) discard(t *Table, packed string, output Place, from origin) {
+	if packed = c.keepForBackups(t, packed, output, from); packed != "" {
+		c.addGarbage(t, packed, output, from)
+	}
+}
+
+func (c *Catalog) addGarbage(t *Table, packed string, output Place, from origin) {
 	c.touch(t)
 	b := c.beginGarbage(output, from)
 	for run := range eachRun(packed) {

@@ -17,6 +17,9 @@ func (c *Catalog) Check() error {
 		sum.pairs += t.pairs
 		sum.garbage += int64(t.garbage.files)
 		sum.held += int64(t.garbage.heldFiles)
+		for range t.keptFiles {
+			sum.kept++
+		}
 		sum.jobs += t.jobs
 		sum.quarantined += t.quarantined
 	}
@@ -43,6 +46,9 @@ func (c *Catalog) checkTable(t *Table) error {
 	}
 	if files, held := t.garbage.measure(); files != t.garbage.files || held != t.garbage.heldFiles {
 		return fmt.Errorf("it has %d garbage files and %d held, but counts %d and %d", files, held, t.garbage.files, t.garbage.heldFiles)
+	}
+	if err := c.checkKept(t); err != nil {
+		return err
 	}
 	seen := map[string]bool{}
 	for from, name := range t.known {

@@ -64,6 +64,8 @@ func Check(cmd *wire.Command) error {
 		return CheckTableName(op.Pin.GetTable())
 	case *wire.Command_Decline:
 		return atMost("the number of declined polls", len(op.Decline.GetPolls()), maxDeclinedPolls)
+	case *wire.Command_Backup:
+		return checkBackupStep(op.Backup)
 	case *wire.Command_Collected:
 		return nil
 	case *wire.Command_CreateCredential:
@@ -215,6 +217,9 @@ func CheckSettings(s *tampv1.Settings) error {
 				return fmt.Errorf("the root %q must be names of letters, digits, '.', '_' and '-', joined by '/', none starting with '.'", root)
 			}
 		}
+	}
+	if err := checkBackupSettings(s); err != nil {
+		return err
 	}
 	store := s.GetStore()
 	if endpoint := store.GetEndpoint(); endpoint != "" {

@@ -32,6 +32,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.credentials = h.GetCredentials()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastDueMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastDueMs(), h.GetLastJob(), h.GetLastCounter()
+	c.backups.Backups = clone(h.GetBackups())
 	r.repeat(h.GetTables(), c.loadTable)
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
@@ -87,6 +88,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	c.gauges.held += int64(g.heldFiles)
 	c.indexGarbage(t)
 	c.loadImports(t, h, r)
+	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
 	return nil
 }
 

@@ -58,6 +58,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
+		Backups:     c.backups.Backups,
 	}
 	return f
 }
@@ -130,6 +131,7 @@ func (w *snapshotWriter) table(im *Image) {
 		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
+		Kept: uint64(len(im.kept)),
 	}
 	im.producers.Scan(func(name string, sequence uint64) bool {
 		header.Producers = append(header.Producers, &wire.Producer{Name: name, Sequence: sequence})
@@ -146,4 +148,7 @@ func (w *snapshotWriter) table(im *Image) {
 	}
 	w.string("")
 	im.imports.write(w)
+	for _, k := range im.kept {
+		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
+	}
 }

@@ -79,7 +79,7 @@ func (s *Sweep) Orphans(paths []string) []string {
 	return orphans
 }
 
-// known yields every file that is live or waiting as garbage.
+// known yields every file that is live, kept for a backup or waiting as garbage.
 func (t *tableState) known(yield func(origin, string) bool) {
 	for run := range t.Runs {
 		from := run.origin()
@@ -87,6 +87,11 @@ func (t *tableState) known(yield func(origin, string) bool) {
 			if !yield(from, f.name) {
 				return
 			}
+		}
+	}
+	for from, name := range t.keptFiles {
+		if !yield(from, name) {
+			return
 		}
 	}
 	for body := range t.garbage.bodies {

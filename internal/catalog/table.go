@@ -38,6 +38,7 @@ type tableState struct {
 	producers *btree.Map[string, uint64]
 	garbage   garbageLog
 	imports
+	kept []keptRuns // Images share it, so it is only appended to or replaced.
 
 	size size
 	// Pairs of adjacent mergeable runs: merging them all would remove this many.

@@ -38,6 +38,7 @@ type commands struct {
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
 	Build      buildCmd      `cmd:"" group:"Operate" help:"Block or unblock a build of the worker."`
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
+	Backup     backupCmd     `cmd:"" group:"Operate" help:"Make, list, check and delete backups of the catalog."`
 	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`
 
 	Secure  secureCmd  `cmd:"" group:"Deploy" help:"Make the keys and the root credential of a secured cluster."`

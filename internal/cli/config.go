@@ -21,6 +21,8 @@ type settingFlags struct {
 	VerdictMemory milliseconds `placeholder:"TIME" help:"How long a retry can learn what became of a closed lease. At first 10m."`
 	NoProgress    milliseconds `placeholder:"TIME" help:"End an attempt or an ingest that makes no progress for this long. At first 10m."`
 	MaxPin        milliseconds `placeholder:"TIME" help:"The longest that a reader may pin a table. At first 1h."`
+	BackupEvery   milliseconds `placeholder:"TIME" help:"The time between scheduled backups. At first 1h."`
+	BackupsKept   uint32       `placeholder:"N" help:"How many backups are kept. At first 24."`
 }
 
 func (f settingFlags) settings() *tampv1.Settings {
@@ -30,6 +32,8 @@ func (f settingFlags) settings() *tampv1.Settings {
 		VerdictMemoryMs: uint64(f.VerdictMemory),
 		NoProgressMs:    uint64(f.NoProgress),
 		MaxPinMs:        uint64(f.MaxPin),
+		BackupEveryMs:   uint64(f.BackupEvery),
+		BackupsKept:     f.BackupsKept,
 	}
 }
 
@@ -88,6 +92,8 @@ func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
 	g.row("verdict-memory", milliseconds(s.GetVerdictMemoryMs()))
 	g.row("no-progress", milliseconds(s.GetNoProgressMs()))
 	g.row("max-pin", milliseconds(s.GetMaxPinMs()))
+	g.row("backup-every", milliseconds(s.GetBackupEveryMs()))
+	g.row("backups-kept", s.GetBackupsKept())
 	g.row("store-endpoint", cmp.Or(s.GetStore().GetEndpoint(), "none (metadata only)"))
 	g.row("store-region", cmp.Or(s.GetStore().GetRegion(), "-"))
 	g.row("bucket", cmp.Or(s.GetStore().GetBucket(), "-"))

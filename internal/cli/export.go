@@ -12,6 +12,8 @@ import (
 
 type exportCmd struct {
 	Tables []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
+	Backup string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
+	vaultFlags
 	connectFlags
 }
 
@@ -20,6 +22,9 @@ func (*exportCmd) Help() string {
 }
 
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
+	if c.Backup != "" {
+		return c.exportBackup(ctx, out)
+	}
 	return c.stream(ctx, func(conn *connection) error {
 		names, err := c.names(ctx, conn)
 		if err != nil {

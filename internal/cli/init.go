@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -20,11 +21,12 @@ type initCmd struct {
 	StoreRegion   string `placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
 	Root          string `default:"tamp" help:"The folder in the bucket under which Tamp names objects. It cannot be changed."`
 	MetadataOnly  bool   `commandLineOnly:"" help:"Have no store. Tamp then deletes no object."`
-	Shards        uint32 `default:"1" help:"Raft groups to spread the tables over. It cannot be changed."`
+	Shards        uint32 `placeholder:"N" help:"Raft groups to spread the tables over. It cannot be changed. Default 1."`
 	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
 	settingFlags
+	restoreFlags
 	accessFlags
-	Timeout time.Duration `default:"30s" help:"How long to wait for the first leaders."`
+	Timeout time.Duration `help:"How long to wait for the first leaders. Default 30s, or 1h for a restore."`
 }
 
 func (*initCmd) Help() string {
@@ -52,9 +54,17 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer cl.Close()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	options, timeout := client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings}, 30*time.Second
+	if c.Restore != "" {
+		from, err := c.prepare(ctx, out, settings)
+		if err != nil {
+			return err
+		}
+		options.Restore, options.Shards, timeout = from.ID.String(), cmp.Or(c.Shards, from.Shards), time.Hour
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
-	genesis, err := cl.Init(ctx, client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings})
+	genesis, err := cl.Init(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -64,5 +74,8 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stdout, "Cluster %016x is ready: %s, %s.\nTo use it: export TAMP_CLUSTER=%s\n",
 		genesis.ClusterId, plural(len(nodes), "node"), plural(int(genesis.Shards), "shard"), printable(cluster))
+	if c.Restore != "" {
+		fmt.Fprintln(out.stdout, "Deleting is paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting")
+	}
 	return nil
 }

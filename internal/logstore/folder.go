@@ -63,7 +63,7 @@ func (f *Folder) Identity() (*wire.Identity, error) {
 	}
 	defer file.Close()
 	identity := &wire.Identity{}
-	err = readFramed(file, memberMagic, func(r io.Reader) error {
+	err = ReadFramed(file, memberMagic, func(r io.Reader) error {
 		data, err := io.ReadAll(r)
 		return errors.Join(err, identity.UnmarshalVT(data))
 	})
@@ -113,7 +113,7 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 		return err
 	}
 	path := f.fs.PathJoin(f.dir, memberName)
-	err = writeSynced(f.fs, path+partialSuffix, func(w io.Writer) error { return writeFramed(w, memberMagic, bytes.NewReader(data)) })
+	err = writeSynced(f.fs, path+partialSuffix, func(w io.Writer) error { return WriteFramed(w, memberMagic, bytes.NewReader(data)) })
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (f *Folder) UpdateIdentity(identity *wire.Identity) error {
 		return err
 	}
 	return writeAtomically(f.fs, f.fs.PathJoin(f.dir, memberName), func(w io.Writer) error {
-		return writeFramed(w, memberMagic, bytes.NewReader(data))
+		return WriteFramed(w, memberMagic, bytes.NewReader(data))
 	})
 }
 

@@ -43,8 +43,8 @@ func checkVersion(version uint32) error {
 	return nil
 }
 
-// writeFramed writes content to w as a whole framed file.
-func writeFramed(w io.Writer, magic string, content io.WriterTo) error {
+// WriteFramed writes content to w as a whole framed file.
+func WriteFramed(w io.Writer, magic string, content io.WriterTo) error {
 	header := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
 	sum := crc32.Checksum(header, castagnoli)
 	if _, err := w.Write(binary.BigEndian.AppendUint32(header, sum)); err != nil {
@@ -95,9 +95,9 @@ func blockSum(previous uint32, length, payload []byte) uint32 {
 	return crc32.Update(crc32.Update(previous, castagnoli, length), castagnoli, payload)
 }
 
-// readFramed gives a framed file's content to consume, which sees only verified bytes.
+// ReadFramed gives a framed file's content to consume, which sees only verified bytes.
 // It verifies the rest of the file too, and a fault of the file outranks what consume made of it.
-func readFramed(r io.Reader, magic string, consume func(io.Reader) error) error {
+func ReadFramed(r io.Reader, magic string, consume func(io.Reader) error) error {
 	var header [headerBytes]byte
 	if err := readFull(r, header[:]); err != nil {
 		return err

@@ -38,7 +38,7 @@ func (s Snapshots) path(file uint64) string {
 
 // Save durably writes a new file and returns its size.
 func (s Snapshots) Save(file uint64, state io.WriterTo) (uint64, error) {
-	err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return writeFramed(w, snapshotMagic, state) })
+	err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return WriteFramed(w, snapshotMagic, state) })
 	if err != nil {
 		return 0, err
 	}
@@ -69,7 +69,7 @@ func (s Snapshots) Load(file uint64, decode Decoder) (any, error) {
 // decodeSnapshot does not count the decoder's refusal of verified bytes as corruption. They are what
 // was written, perhaps by a newer build, and a peer's copy would be no better.
 func decodeSnapshot(r io.Reader, decode Decoder) (state any, err error) {
-	err = readFramed(r, snapshotMagic, func(content io.Reader) (err error) {
+	err = ReadFramed(r, snapshotMagic, func(content io.Reader) (err error) {
 		state, err = decode(content)
 		return err
 	})
@@ -83,7 +83,7 @@ func (s Snapshots) Send(file uint64, w io.Writer) error {
 		return err
 	}
 	defer r.Close()
-	return readFramed(io.TeeReader(r, w), snapshotMagic, func(io.Reader) error { return nil })
+	return ReadFramed(io.TeeReader(r, w), snapshotMagic, func(io.Reader) error { return nil })
 }
 
 // Receive durably stores what another member's Send wrote as a new file, and decodes it meanwhile.

@@ -34,7 +34,7 @@ func randomBytes(n int) []byte {
 func framed(t testing.TB, content []byte) []byte {
 	t.Helper()
 	var file bytes.Buffer
-	must(t, writeFramed(&file, snapshotMagic, bytes.NewReader(content)))
+	must(t, WriteFramed(&file, snapshotMagic, bytes.NewReader(content)))
 	return file.Bytes()
 }
 

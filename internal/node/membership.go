@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -56,10 +57,20 @@ func (n *Node) resume() error {
 
 // Init makes an empty node a member of a new cluster. Repeating it changes nothing.
 func (n *Node) Init(genesis *tampv1.Genesis, id uint64) error {
-	return n.adopt(&wire.Identity{Genesis: proto.CloneOf(genesis), Id: id}, true)
+	return n.InitFrom(genesis, id, func(uint32) (io.WriterTo, error) { return nil, nil })
 }
 
-func (n *Node) adopt(identity *wire.Identity, founding bool) error {
+// A Seed gives the state that a shard starts from, equal on every member, or nil for an empty one.
+type Seed func(shard uint32) (io.WriterTo, error)
+
+// InitFrom is Init for a cluster that starts with data. If the seed fails, the node stays empty.
+func (n *Node) InitFrom(genesis *tampv1.Genesis, id uint64, seed Seed) error {
+	return n.adopt(&wire.Identity{Genesis: proto.CloneOf(genesis), Id: id}, seed)
+}
+
+// adopt has no seed if the node joins a cluster that is already founded.
+func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
+	founding := seed != nil
 	if err := checkIdentity(identity); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadGenesis, err)
 	}
@@ -80,10 +91,13 @@ func (n *Node) adopt(identity *wire.Identity, founding bool) error {
 	}
 	err := n.folder.Adopt(identity, func() error {
 		if founding {
-			return n.markBirth(identity)
+			return n.markBirth(identity, seed)
 		}
 		return nil
 	})
+	if errors.Is(err, errNoSeed) {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
 	if err != nil {
 		err = n.diskFault("store the genesis", err)
 		n.fail(err)
@@ -93,17 +107,35 @@ func (n *Node) adopt(identity *wire.Identity, founding bool) error {
 	return nil
 }
 
-func (n *Node) markBirth(identity *wire.Identity) error {
+var errNoSeed = errors.New("it is still empty, because it could not restore")
+
+func (n *Node) markBirth(identity *wire.Identity, seed Seed) error {
 	for _, id := range shardsOf(identity.Genesis, identity.Id) {
 		log, _, err := n.folder.OpenLog(id)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(log.Write(replica.Birth()), log.Close()); err != nil {
+		if err := errors.Join(n.writeBirth(log, id, seed), log.Close()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n *Node) writeBirth(log *logstore.Log, id uint32, seed Seed) error {
+	state, err := seed(id)
+	if err != nil {
+		return fmt.Errorf("%w shard %d: %w", errNoSeed, id, err)
+	}
+	if state == nil {
+		return log.Write(replica.Birth())
+	}
+	const file = 1
+	size, err := n.folder.Snapshots(id).Save(file, state)
+	if err != nil {
+		return err
+	}
+	return log.Write(replica.BirthFrom(file, size))
 }
 
 // join asks around for the genesis until the node has one.
@@ -115,7 +147,7 @@ func (n *Node) join() {
 			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
 			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves()}
 			if reply.GetFounded() {
-				if err = n.adopt(identity, false); err == nil {
+				if err = n.adopt(identity, nil); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
 					return
 				}

@@ -80,8 +80,9 @@ func (c *Census) Proof() (Proof, bool) {
 	case c.complete() && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
 		// A committed entry is on a majority, so on some intact disk, and the best log has it.
 		return best, true
-	case c.complete() && best.Target == Position{} && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
-		// The group's birth: init has reached a member, and nobody has an entry yet.
+	case c.complete() && best.Target.Term == 0 && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
+		// The group's birth: init has reached a member, and nobody has an entry yet. A restored
+		// cluster starts from a snapshot of term 0, which init gives to every member alike.
 		return best, true
 	case hasBarrier && len(c.standings)-1 >= c.majority():
 		// A majority of the others has an entry newer than this life, and refuses the earlier lives.

@@ -69,6 +69,14 @@ func Birth() *Write {
 	return &Write{State: &wire.DiskState{Origin: wire.Origin_ORIGIN_INIT}}
 }
 
+// BirthFrom is Birth for a shard that starts from a saved snapshot file. Every member must be given
+// an equal state. No leader has term 0, so the group can tell this position from any that it reaches.
+func BirthFrom(file, bytes uint64) *Write {
+	w := Birth()
+	w.DropThrough, w.State.Commit, w.State.Snapshot = 1, 1, &wire.Snapshot{File: file, Index: 1, Bytes: bytes}
+	return w
+}
+
 // Env is the outside world. No call blocks or calls back; results come later, as events.
 // What is passed in either direction is never changed afterwards.
 type Env interface {

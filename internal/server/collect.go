@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/api"
+	"github.com/quarrystone/tamp/internal/backup"
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/collector"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// collect runs a collector for each of the node's replicas, from init until ctx ends.
+// collect runs a collector and a keeper of backups for each of the node's replicas, from init until ctx ends.
 func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.Logger) {
 	select {
 	case <-n.Started():
@@ -23,12 +24,13 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	for id := range n.Genesis().Shards {
 		if n.Hosts(id) {
 			collectors.Go(func() { collector.Run(ctx, hosted{n, service, id}, collector.OpenS3, log.With("shard", id)) })
+			collectors.Go(func() { backup.Run(ctx, n.Genesis(), id, hosted{n, service, id}, log.With("shard", id)) })
 		}
 	}
 	collectors.Wait()
 }
 
-// hosted is a collector.Shard on this node.
+// hosted is a collector.Shard and a backup.Shard on this node.
 type hosted struct {
 	node    *node.Node
 	service *api.Service
@@ -47,4 +49,8 @@ func (h hosted) Read(ctx context.Context, f func(*catalog.Catalog)) error {
 
 func (h hosted) Log(ctx context.Context, reports []*wire.Collected) error {
 	return h.service.LogCollected(ctx, h.id, reports)
+}
+
+func (h hosted) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
+	return h.service.LogBackupStep(ctx, shard, step)
 }

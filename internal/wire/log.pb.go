@@ -94,6 +94,7 @@ type Command struct {
 	//	*Command_Narrow
 	//	*Command_Collected
 	//	*Command_Reincarnate
+	//	*Command_Backup
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
 	//	*Command_CreateTable
@@ -262,6 +263,15 @@ func (x *Command) GetReincarnate() *Reincarnate {
 	return nil
 }
 
+func (x *Command) GetBackup() *BackupStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateCredential() *v1.CreateCredentialRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateCredential); ok {
@@ -418,6 +428,11 @@ type Command_Reincarnate struct {
 	Reincarnate *Reincarnate `protobuf:"bytes,13,opt,name=reincarnate,proto3,oneof"`
 }
 
+type Command_Backup struct {
+	// From the keeper of backups.
+	Backup *BackupStep `protobuf:"bytes,50,opt,name=backup,proto3,oneof"`
+}
+
 type Command_CreateCredential struct {
 	// From operators.
 	CreateCredential *v1.CreateCredentialRequest `protobuf:"bytes,40,opt,name=create_credential,json=createCredential,proto3,oneof"`
@@ -486,6 +501,8 @@ func (*Command_Narrow) isCommand_Op() {}
 func (*Command_Collected) isCommand_Op() {}
 
 func (*Command_Reincarnate) isCommand_Op() {}
+
+func (*Command_Backup) isCommand_Op() {}
 
 func (*Command_CreateCredential) isCommand_Op() {}
 
@@ -962,10 +979,10 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xcd\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xfe\n" +
 	"\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x120\n" +
@@ -981,7 +998,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	" \x01(\v2\x11.tamp.wire.ExpireH\x00R\x06expire\x12+\n" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
-	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12O\n" +
+	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
+	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
 	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12@\n" +
 	"\fcreate_table\x18\x10 \x01(\v2\x1b.tamp.v1.CreateTableRequestH\x00R\vcreateTable\x12=\n" +
@@ -1060,17 +1078,18 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.BeginIngestRequest)(nil),      // 12: tamp.v1.BeginIngestRequest
 	(*v1.PinRequest)(nil),              // 13: tamp.v1.PinRequest
 	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
-	(*v1.CreateCredentialRequest)(nil), // 15: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 16: tamp.v1.RevokeCredentialRequest
-	(*v1.CreateTableRequest)(nil),      // 17: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 18: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 19: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 20: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 21: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 22: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 23: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 24: tamp.v1.SubmitJobRequest
-	(*v1.PollRequest)(nil),             // 25: tamp.v1.PollRequest
+	(*BackupStep)(nil),                 // 15: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 16: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 17: tamp.v1.RevokeCredentialRequest
+	(*v1.CreateTableRequest)(nil),      // 18: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 19: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 20: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 23: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 24: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 25: tamp.v1.SubmitJobRequest
+	(*v1.PollRequest)(nil),             // 26: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1086,23 +1105,24 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	5,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	6,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	7,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	15, // 13: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	16, // 14: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	17, // 15: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	18, // 16: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	19, // 17: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	20, // 18: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	21, // 19: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	22, // 20: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	8,  // 21: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	23, // 22: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	24, // 23: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	25, // 24: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	16, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	17, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	18, // 16: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	19, // 17: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	20, // 18: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	21, // 19: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	22, // 20: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	23, // 21: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	8,  // 22: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	24, // 23: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	25, // 24: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	26, // 25: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1110,6 +1130,7 @@ func file_internal_wire_log_proto_init() {
 	if File_internal_wire_log_proto != nil {
 		return
 	}
+	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Renew)(nil),
@@ -1123,6 +1144,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Narrow)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
+		(*Command_Backup)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),
 		(*Command_CreateTable)(nil),

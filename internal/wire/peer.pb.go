@@ -257,16 +257,18 @@ type Outcome struct {
 	// A job's inputs are left out of the lease and given packed, to be expanded off the step loop.
 	Lease *v1.Lease `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// A string only so that it is shared and never copied. The generated code does not check for UTF-8.
-	PackedInputs  string         `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
-	TableId       uint64         `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	Root          string         `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Verdict       *v1.Verdict    `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Refusal       *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Table         *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
-	Credential    *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
-	Settings      *v1.Settings   `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	Present       []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
-	Job           uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	PackedInputs string         `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
+	TableId      uint64         `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Root         string         `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Verdict      *v1.Verdict    `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Refusal      *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Table        *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
+	Credential   *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
+	Settings     *v1.Settings   `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	// Without its counters.
+	Backup        *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,11 +387,18 @@ func (x *Outcome) GetJob() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetBackup() *BackupHold {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -406,7 +415,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xa1\x03\n" +
+	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xd0\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -421,7 +430,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"credential\x12-\n" +
 	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
-	"\x03job\x18\x1f \x01(\x04R\x03jobB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x03job\x18\x1f \x01(\x04R\x03job\x12-\n" +
+	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backupB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -448,6 +458,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Table)(nil),      // 8: tamp.v1.Table
 	(*v1.Credential)(nil), // 9: tamp.v1.Credential
 	(*v1.Settings)(nil),   // 10: tamp.v1.Settings
+	(*BackupHold)(nil),    // 11: tamp.wire.BackupHold
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	4,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -459,11 +470,12 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	8,  // 6: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
 	9,  // 7: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
 	10, // 8: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -471,6 +483,7 @@ func file_internal_wire_peer_proto_init() {
 	if File_internal_wire_peer_proto != nil {
 		return
 	}
+	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

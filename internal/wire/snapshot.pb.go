@@ -88,7 +88,8 @@ type CatalogHeader struct {
 	Leases       uint64                 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	VerdictPages uint64                 `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
 	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
-	LedgerPages   uint64 `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
+	LedgerPages   uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
+	Backups       *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +222,13 @@ func (x *CatalogHeader) GetLedgerPages() uint64 {
 	return 0
 }
 
+func (x *CatalogHeader) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommittedJobs uint64                 `protobuf:"varint,1,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
@@ -311,9 +319,11 @@ type TableHeader struct {
 	Held           []*HeldGarbage         `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
 	Revision       uint64                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If above 0, the records of unneeded objects and an empty string follow the garbage.
-	ImportedRuns  uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
-	Importing     bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
-	Released      uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	ImportedRuns uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
+	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
+	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	// How many KeptRuns end the table.
+	Kept          uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +445,13 @@ func (x *TableHeader) GetImporting() bool {
 func (x *TableHeader) GetReleased() uint64 {
 	if x != nil {
 		return x.Released
+	}
+	return 0
+}
+
+func (x *TableHeader) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -1023,7 +1040,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xe1\x03\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x8f\x04\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1039,13 +1056,14 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	" \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12#\n" +
 	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
-	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\"\xc5\x01\n" +
+	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
+	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xd6\x03\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xea\x03\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1060,7 +1078,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12#\n" +
 	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
 	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1a\n" +
-	"\breleased\x18  \x01(\x04R\breleased\":\n" +
+	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
+	"\x04kept\x182 \x01(\x04R\x04kept\":\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"=\n" +
@@ -1147,25 +1166,27 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*SavedVerdicts)(nil),     // 10: tamp.wire.SavedVerdicts
 	(*v1.Settings)(nil),       // 11: tamp.v1.Settings
 	(*v1.CredentialList)(nil), // 12: tamp.v1.CredentialList
-	(*v1.TableSpec)(nil),      // 13: tamp.v1.TableSpec
-	(v1.ReleaseCause)(0),      // 14: tamp.v1.ReleaseCause
+	(*Backups)(nil),           // 13: tamp.wire.Backups
+	(*v1.TableSpec)(nil),      // 14: tamp.v1.TableSpec
+	(v1.ReleaseCause)(0),      // 15: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	11, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
 	12, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	13, // 3: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	4,  // 4: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	5,  // 5: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	7,  // 6: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	14, // 7: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	8,  // 8: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 9: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	14, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	4,  // 5: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	5,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	7,  // 7: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	15, // 8: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	8,  // 9: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 10: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1173,6 +1194,7 @@ func file_internal_wire_snapshot_proto_init() {
 	if File_internal_wire_snapshot_proto != nil {
 		return
 	}
+	file_internal_wire_backup_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

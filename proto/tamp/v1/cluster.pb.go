@@ -236,7 +236,11 @@ type Settings struct {
 	// The folder in the bucket under which Tamp names objects. Default "tamp". Fixed at init.
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Builds of the worker that get no jobs. Configure replaces the whole list, if it is set.
-	Blocked       *BuildList `protobuf:"bytes,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked *BuildList `protobuf:"bytes,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// The time between scheduled backups, in a cluster with a store. Default 1 hour.
+	BackupEveryMs uint64 `protobuf:"varint,50,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`
+	// How many complete backups are kept. Default 24.
+	BackupsKept   uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +329,20 @@ func (x *Settings) GetBlocked() *BuildList {
 		return x.Blocked
 	}
 	return nil
+}
+
+func (x *Settings) GetBackupEveryMs() uint64 {
+	if x != nil {
+		return x.BackupEveryMs
+	}
+	return 0
+}
+
+func (x *Settings) GetBackupsKept() uint32 {
+	if x != nil {
+		return x.BackupsKept
+	}
+	return 0
 }
 
 type BuildList struct {
@@ -441,8 +459,11 @@ type Genesis struct {
 	Members     []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Shards      uint32    `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Replicas of each shard: 1, 3 or 5.
-	Replicas      uint32    `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Replicas uint32    `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The id of the backup that the cluster starts from, if any. It is in the store and under the root of
+	// the settings, and has as many shards.
+	RestoredFrom  string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +540,13 @@ func (x *Genesis) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Genesis) GetRestoredFrom() string {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return ""
+}
+
 // One shard, as one replica sees it. It may be behind.
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -557,6 +585,11 @@ type ShardStatus struct {
 	Incarnation     uint32 `protobuf:"fixed32,28,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// What a recovering replica is doing, for the operator.
 	Recovery string `protobuf:"bytes,29,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Files that have left their tables, and stay because a backup names them. They are not yet garbage.
+	BackupFiles uint64 `protobuf:"varint,50,opt,name=backup_files,json=backupFiles,proto3" json:"backup_files,omitempty"`
+	// Only in shard 0: when the newest complete backup began, in Unix ms, or 0; and why the latest failed, if it did.
+	BackupUnixMs  uint64 `protobuf:"varint,51,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	BackupFailure string `protobuf:"bytes,52,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
@@ -806,6 +839,27 @@ func (x *ShardStatus) GetIncarnation() uint32 {
 func (x *ShardStatus) GetRecovery() string {
 	if x != nil {
 		return x.Recovery
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetBackupFiles() uint64 {
+	if x != nil {
+		return x.BackupFiles
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBackupUnixMs() uint64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBackupFailure() string {
+	if x != nil {
+		return x.BackupFailure
 	}
 	return ""
 }
@@ -1645,7 +1699,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
-	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\xa5\x02\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\xf0\x02\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -1655,13 +1709,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"max_pin_ms\x18\x05 \x01(\x04R\bmaxPinMs\x12$\n" +
 	"\x05store\x18\x06 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
 	"\x04root\x18\a \x01(\tR\x04root\x12,\n" +
-	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\"#\n" +
+	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\x12&\n" +
+	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
+	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"F\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xd8\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xfd\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -1669,7 +1725,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tamp.v1.MemberR\amembers\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
-	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\xec\t\n" +
+	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
+	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\xdc\n" +
+	"\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1704,6 +1762,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18\x1b \x01(\x04R\x06timeMs\x12 \n" +
 	"\vincarnation\x18\x1c \x01(\aR\vincarnation\x12\x1a\n" +
 	"\brecovery\x18\x1d \x01(\tR\brecovery\x12!\n" +
+	"\fbackup_files\x182 \x01(\x04R\vbackupFiles\x12$\n" +
+	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
+	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +

@@ -1355,6 +1355,96 @@ func (x *CancelJobRequest) GetJob() uint64 {
 	return 0
 }
 
+type CreateBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number. A retry with the same one waits for the same backup. With 0, each call makes its own.
+	Request       uint64 `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateBackupRequest) Reset() {
+	*x = CreateBackupRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateBackupRequest) ProtoMessage() {}
+
+func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
+func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CreateBackupRequest) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+type Backup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's id and the time, such as 0123456789abcdef-20260102T150405.000Z.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Backup) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type InitRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
@@ -1366,7 +1456,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1468,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1481,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -1417,7 +1507,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1519,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1532,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -1460,7 +1550,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1562,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1575,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusRequest struct {
@@ -1499,7 +1589,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1601,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1614,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1551,7 +1641,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1653,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1666,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -1687,7 +1777,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\":\n" +
 	"\x10CancelJobRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x04R\x03job\"I\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\"/\n" +
+	"\x13CreateBackupRequest\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x06R\arequest\"\x18\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"I\n" +
 	"\vInitRequest\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"A\n" +
@@ -1703,7 +1797,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xee\f\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xad\r\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -1728,7 +1822,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\tSubmitJob\x12\x19.tamp.v1.SubmitJobRequest\x1a\x1a.tamp.v1.SubmitJobResponse\x12I\n" +
 	"\x10CreateCredential\x12 .tamp.v1.CreateCredentialRequest\x1a\x13.tamp.v1.Credential\x12I\n" +
 	"\x10RevokeCredential\x12 .tamp.v1.RevokeCredentialRequest\x1a\x13.tamp.v1.Credential\x12K\n" +
-	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x121\n" +
+	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x12=\n" +
+	"\fCreateBackup\x12\x1c.tamp.v1.CreateBackupRequest\x1a\x0f.tamp.v1.Backup\x121\n" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x129\n" +
 	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x125\n" +
@@ -1748,7 +1843,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -1769,75 +1864,77 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*JobStatus)(nil),               // 16: tamp.v1.JobStatus
 	(*ListJobsResponse)(nil),        // 17: tamp.v1.ListJobsResponse
 	(*CancelJobRequest)(nil),        // 18: tamp.v1.CancelJobRequest
-	(*InitRequest)(nil),             // 19: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),        // 20: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 21: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 22: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 23: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 24: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 25: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 26: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 27: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 28: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 29: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 30: tamp.v1.DeclineRequest
-	(*Lease)(nil),                   // 31: tamp.v1.Lease
-	(*Verdict)(nil),                 // 32: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 33: tamp.v1.Refusal
-	(*Table)(nil),                   // 34: tamp.v1.Table
-	(*Run)(nil),                     // 35: tamp.v1.Run
-	(*TableSpec)(nil),               // 36: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 37: tamp.v1.Policy
-	(*Job)(nil),                     // 38: tamp.v1.Job
-	(*Genesis)(nil),                 // 39: tamp.v1.Genesis
-	(*Settings)(nil),                // 40: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 41: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 42: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 43: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 44: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 45: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 46: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 47: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 48: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 49: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 50: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 51: tamp.v1.Credential
-	(*CredentialList)(nil),          // 52: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 53: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 54: tamp.v1.ClusterStatus
+	(*CreateBackupRequest)(nil),     // 19: tamp.v1.CreateBackupRequest
+	(*Backup)(nil),                  // 20: tamp.v1.Backup
+	(*InitRequest)(nil),             // 21: tamp.v1.InitRequest
+	(*ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 23: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 24: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 25: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 26: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 27: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 28: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 29: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 30: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 31: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 32: tamp.v1.DeclineRequest
+	(*Lease)(nil),                   // 33: tamp.v1.Lease
+	(*Verdict)(nil),                 // 34: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 35: tamp.v1.Refusal
+	(*Table)(nil),                   // 36: tamp.v1.Table
+	(*Run)(nil),                     // 37: tamp.v1.Run
+	(*TableSpec)(nil),               // 38: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 39: tamp.v1.Policy
+	(*Job)(nil),                     // 40: tamp.v1.Job
+	(*Genesis)(nil),                 // 41: tamp.v1.Genesis
+	(*Settings)(nil),                // 42: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 43: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 44: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 45: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 46: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 47: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 48: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 49: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 50: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 51: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 52: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 53: tamp.v1.Credential
+	(*CredentialList)(nil),          // 54: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 55: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 56: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	24, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	25, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	26, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	27, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	28, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	29, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	30, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	31, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	32, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	33, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	34, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	35, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	26, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	27, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	28, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	29, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	30, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	31, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	32, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	33, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	34, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	35, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	36, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	37, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	34, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	36, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	37, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	34, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	38, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	36, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	38, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	39, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	36, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	40, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 20: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	16, // 21: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	39, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	40, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	41, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	42, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 24: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	24, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	25, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	26, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	27, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	28, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	29, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	26, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	27, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	28, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	29, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	30, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	31, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 31: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	8,  // 32: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
 	10, // 33: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
@@ -1846,47 +1943,49 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	13, // 36: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	15, // 37: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	18, // 38: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	41, // 39: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	42, // 40: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	43, // 41: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	44, // 42: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	45, // 43: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	46, // 44: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	47, // 45: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	19, // 46: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	20, // 47: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	21, // 48: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	22, // 49: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	23, // 50: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 51: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	31, // 52: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	31, // 53: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	31, // 54: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	32, // 55: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	32, // 56: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	32, // 57: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 58: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 59: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	34, // 60: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	34, // 61: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	34, // 62: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	14, // 63: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	17, // 64: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	34, // 65: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	48, // 66: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	49, // 67: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	34, // 68: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	50, // 69: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	51, // 70: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	51, // 71: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	52, // 72: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	53, // 73: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	40, // 74: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	53, // 75: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	53, // 76: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	54, // 77: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	51, // [51:78] is the sub-list for method output_type
-	24, // [24:51] is the sub-list for method input_type
+	43, // 39: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	44, // 40: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	45, // 41: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	46, // 42: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	47, // 43: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	48, // 44: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	49, // 45: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	19, // 46: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	21, // 47: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	22, // 48: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	23, // 49: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	24, // 50: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	25, // 51: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 52: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	33, // 53: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	33, // 54: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	33, // 55: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	34, // 56: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	34, // 57: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	34, // 58: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 59: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 60: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	36, // 61: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	36, // 62: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	36, // 63: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	14, // 64: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	17, // 65: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	36, // 66: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	50, // 67: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	51, // 68: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	36, // 69: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	52, // 70: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	53, // 71: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	53, // 72: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	54, // 73: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	20, // 74: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	55, // 75: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	42, // 76: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	55, // 77: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	55, // 78: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	56, // 79: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	52, // [52:80] is the sub-list for method output_type
+	24, // [24:52] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1919,7 +2018,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ const (
 	Tamp_CreateCredential_FullMethodName = "/tamp.v1.Tamp/CreateCredential"
 	Tamp_RevokeCredential_FullMethodName = "/tamp.v1.Tamp/RevokeCredential"
 	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
+	Tamp_CreateBackup_FullMethodName     = "/tamp.v1.Tamp/CreateBackup"
 	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
@@ -84,6 +85,8 @@ type TampClient interface {
 	CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
+	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
+	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
@@ -352,6 +355,16 @@ func (c *tampClient) ListCredentials(ctx context.Context, in *ListCredentialsReq
 	return out, nil
 }
 
+func (c *tampClient) CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Tamp_CreateBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -438,6 +451,8 @@ type TampServer interface {
 	CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error)
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
+	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
+	CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
@@ -521,6 +536,9 @@ func (UnimplementedTampServer) RevokeCredential(context.Context, *RevokeCredenti
 }
 func (UnimplementedTampServer) ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCredentials not implemented")
+}
+func (UnimplementedTampServer) CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateBackup not implemented")
 }
 func (UnimplementedTampServer) Init(context.Context, *InitRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
@@ -922,6 +940,24 @@ func _Tamp_ListCredentials_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_CreateBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CreateBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CreateBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CreateBackup(ctx, req.(*CreateBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Init_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InitRequest)
 	if err := dec(in); err != nil {
@@ -1090,6 +1126,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListCredentials",
 			Handler:    _Tamp_ListCredentials_Handler,
+		},
+		{
+			MethodName: "CreateBackup",
+			Handler:    _Tamp_CreateBackup_Handler,
 		},
 		{
 			MethodName: "Init",

@@ -1,0 +1,211 @@
+// Package backup saves every shard's catalog to the object store, expires old backups, and reads them again.
+//
+//	ROOT/backups/ID/shard-K-of-N       one shard's catalog
+//	ROOT/backups/ID/complete           written last and deleted first
+//	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
+//
+// A backup's files are held from the log entry at which each shard is frozen, until its objects are gone.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const (
+	timeLayout     = "20060102T150405.000Z"
+	completeName   = "complete"
+	restoredPrefix = "restored-"
+)
+
+// An ID names a backup among those of all clusters.
+type ID struct{ Cluster, Number uint64 }
+
+// IDOf returns the id of a hold's backup.
+func IDOf(h *wire.BackupHold) ID { return ID{h.GetCluster(), h.GetNumber()} }
+
+// Time returns when the backup began, by a coordinator's clock.
+func (id ID) Time() time.Time { return time.UnixMilli(int64(id.Number)).UTC() }
+
+func (id ID) String() string {
+	return fmt.Sprintf("%016x-%s", id.Cluster, id.Time().Format(timeLayout))
+}
+
+// ParseID is the reverse of String.
+func ParseID(text string) (ID, error) {
+	// A part that does not parse does not format back to the same text.
+	hex, when, _ := strings.Cut(text, "-")
+	cluster, _ := strconv.ParseUint(hex, 16, 64)
+	at, _ := time.Parse(timeLayout, when)
+	if id := (ID{cluster, uint64(at.UnixMilli())}); id.String() == text {
+		return id, nil
+	}
+	return ID{}, fmt.Errorf("%q is not a backup's id, such as 0123456789abcdef-20260102T150405.000Z", text)
+}
+
+// A Vault is the backups under one root of a bucket.
+type Vault struct {
+	store *s3store.Store
+	root  string
+}
+
+// Open returns the vault of a cluster with these settings. It sends no request.
+func Open(settings *tampv1.Settings, options ...s3store.Option) (*Vault, error) {
+	store, err := s3store.Open(settings.GetStore(), options...)
+	if err != nil {
+		return nil, err
+	}
+	return &Vault{store, cmp.Or(settings.GetRoot(), "tamp")}, nil
+}
+
+// Close ends idle connections.
+func (v *Vault) Close() { v.store.Close() }
+
+func (v *Vault) folder() string { return v.root + "/backups/" }
+
+func (v *Vault) path(id ID, name string) string { return v.folder() + id.String() + "/" + name }
+
+func partName(shard, shards uint32) string { return fmt.Sprintf("shard-%d-of-%d", shard, shards) }
+
+// Info is what the store holds of one backup.
+type Info struct {
+	ID     ID
+	Shards uint32
+	Bytes  int64
+	// The ids of the clusters that were restored from it.
+	RestoredAs []string
+
+	parts  uint32
+	marked bool
+	paths  []string
+}
+
+func (in Info) hasParts() bool { return in.parts > 0 && in.parts == in.Shards }
+
+// Complete reports whether the backup can be restored.
+func (in Info) Complete() bool { return in.marked && in.hasParts() }
+
+// add ignores an object that Tamp did not name.
+func (in *Info) add(name string, object s3store.Entry) {
+	var shard, shards uint32
+	_, _ = fmt.Sscanf(name, "shard-%d-of-%d", &shard, &shards)
+	switch cluster, restored := strings.CutPrefix(name, restoredPrefix); {
+	case name == completeName:
+		in.marked = true
+	case restored:
+		in.RestoredAs = append(in.RestoredAs, cluster)
+	case shard < shards && name == partName(shard, shards):
+		in.parts, in.Shards, in.Bytes = in.parts+1, shards, in.Bytes+object.Bytes
+	default:
+		return
+	}
+	in.paths = append(in.paths, object.Path)
+}
+
+// List returns every cluster's backups, complete or not, oldest first.
+func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, v.folder()) }
+
+// Find returns a backup, or what there is of it.
+func (v *Vault) Find(ctx context.Context, id ID) (Info, error) {
+	infos, err := v.list(ctx, v.path(id, ""))
+	if len(infos) == 0 {
+		return Info{ID: id}, err
+	}
+	return infos[0], err
+}
+
+func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
+	var infos []Info
+	err := v.walk(ctx, prefix, func(object s3store.Entry) {
+		folder, name, _ := strings.Cut(strings.TrimPrefix(object.Path, v.folder()), "/")
+		id, err := ParseID(folder)
+		if err != nil {
+			return
+		}
+		if len(infos) == 0 || infos[len(infos)-1].ID != id {
+			infos = append(infos, Info{ID: id})
+		}
+		infos[len(infos)-1].add(name, object)
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(infos, func(a, b Info) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
+	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 }), nil
+}
+
+func (v *Vault) walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error {
+	for after := ""; ; {
+		page, err := v.store.List(ctx, prefix, after)
+		for _, object := range page {
+			visit(object)
+			after = object.Path
+		}
+		if err != nil || len(page) < s3store.PageSize {
+			return err
+		}
+	}
+}
+
+func (v *Vault) mark(ctx context.Context, id ID, name string) error {
+	text := id.String() + "\n"
+	return v.store.Put(ctx, v.path(id, name), strings.NewReader(text), int64(len(text)))
+}
+
+func (v *Vault) delete(ctx context.Context, paths ...string) error {
+	for _, err := range v.store.Delete(ctx, paths) {
+		return err
+	}
+	return nil
+}
+
+// Delete removes a backup, even one that was restored from. Every cluster that holds its files lets
+// go of them when it notices.
+func (v *Vault) Delete(ctx context.Context, in Info) error {
+	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
+		return err
+	}
+	return v.delete(ctx, in.paths...)
+}
+
+// expire removes a backup, and reports whether it is gone. It leaves one that was restored from.
+// It unmarks and then looks for a claim, and claim does the reverse, so at most one of the two succeeds.
+func (v *Vault) expire(ctx context.Context, in Info) (gone bool, err error) {
+	if len(in.RestoredAs) > 0 {
+		return false, nil
+	}
+	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
+		return false, err
+	}
+	if in, err = v.Find(ctx, in.ID); err != nil || len(in.RestoredAs) > 0 {
+		return false, err
+	}
+	return true, v.delete(ctx, in.paths...)
+}
+
+// claim stops the backup's own cluster, should it still be running, from letting go of its files.
+func (v *Vault) claim(ctx context.Context, id ID, cluster uint64) error {
+	if err := v.mark(ctx, id, fmt.Sprintf("%s%016x", restoredPrefix, cluster)); err != nil {
+		return err
+	}
+	_, err := v.FindComplete(ctx, id)
+	return err
+}
+
+// FindComplete fails unless the backup can be restored.
+func (v *Vault) FindComplete(ctx context.Context, id ID) (Info, error) {
+	in, err := v.Find(ctx, id)
+	if err == nil && !in.Complete() {
+		err = fmt.Errorf("there is no complete backup %s under %s: see \"tamp backup list\"", id, v.folder())
+	}
+	return in, err
+}

@@ -1,0 +1,214 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// BackupShard holds the register of backups.
+	BackupShard = 0
+
+	minBackupEveryMs = 1000
+	maxBackupsKept   = 1000
+	// The rest is room for backups that are inherited, restored from or being deleted.
+	maxBackupHolds = 2 * maxBackupsKept
+)
+
+type backups struct {
+	*wire.Backups // Replaced, never changed.
+	// The newest hold was taken in the entry being applied. It comes into force at that entry's end.
+	opening bool
+	// The state as of the newest hold, while its backup runs. A replica that loaded a later snapshot has none.
+	frozen io.WriterTo
+}
+
+// Backups returns the shard's part in backups. It never changes.
+func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
+
+// FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it.
+func (c *Catalog) FrozenForBackup() io.WriterTo { return c.backups.frozen }
+
+// RunningBackup returns the backup that is neither complete nor failed, or nil. Only the newest can be.
+func RunningBackup(b *wire.Backups) *wire.BackupHold {
+	if n := len(b.GetHolds()); n > 0 && b.Holds[n-1].State == wire.BackupState_BACKUP_STATE_RUNNING {
+		return b.Holds[n-1]
+	}
+	return nil
+}
+
+// FollowStep returns the step that brings another shard up to date with the register.
+func FollowStep(register *wire.Backups) *wire.BackupStep {
+	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Number: register.GetLast()}
+	for _, h := range register.GetHolds() {
+		step.Holds = append(step.Holds, withoutCounters(h))
+	}
+	return step
+}
+
+func withoutCounters(h *wire.BackupHold) *wire.BackupHold {
+	return &wire.BackupHold{Cluster: h.Cluster, Number: h.Number, State: h.State, Request: h.Request}
+}
+
+func findHold(holds []*wire.BackupHold, number uint64) (int, bool) {
+	return slices.BinarySearchFunc(holds, number, func(h *wire.BackupHold, n uint64) int { return cmp.Compare(h.Number, n) })
+}
+
+func checkBackupStep(step *wire.BackupStep) error {
+	if _, known := wire.BackupStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.BackupStep_KIND_UNSPECIFIED {
+		return fmt.Errorf("backup step %d is unknown", step.GetKind())
+	}
+	if step.GetKind() == wire.BackupStep_KIND_BEGIN && (step.GetRequest() == 0 || step.GetWallMs() <= 0) {
+		return errors.New("a backup needs a request number, and a clock that is set")
+	}
+	return checkText("the reason", step.GetReason(), maxReasonBytes)
+}
+
+func checkBackupSettings(s *tampv1.Settings) error {
+	if every := s.GetBackupEveryMs(); every != 0 && every < minBackupEveryMs {
+		return fmt.Errorf("the time between backups is %d ms, and the least is %d", every, minBackupEveryMs)
+	}
+	return cmp.Or(atMost("the time between backups in ms", s.GetBackupEveryMs(), maxDurationMs),
+		atMost("the number of backups kept", s.GetBackupsKept(), maxBackupsKept))
+}
+
+// backupStep is safe against any delay or repetition: numbers only rise, and states only move forward.
+// At worst a very late begin makes one more backup.
+func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
+	if step.Kind == wire.BackupStep_KIND_BEGIN {
+		return c.beginBackup(step)
+	}
+	b := clone(c.backups.Backups)
+	c.backups.Backups = b
+	outcome := &wire.Outcome{}
+	switch i, found := findHold(b.Holds, step.Number); {
+	case step.Kind == wire.BackupStep_KIND_START_SCHEDULE:
+		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
+	case step.Kind == wire.BackupStep_KIND_FOLLOW:
+		c.followRegister(step)
+	case step.Kind == wire.BackupStep_KIND_RELEASE:
+		c.releaseKept()
+	case found:
+		h := b.Holds[i]
+		c.advanceBackup(h, step)
+		outcome.Backup = withoutCounters(h)
+	}
+	if RunningBackup(b) == nil {
+		c.backups.opening, c.backups.frozen = false, nil
+	}
+	return outcome
+}
+
+func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
+	b := c.backups.Backups
+	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return h.Request == step.Request })
+	switch {
+	case c.settings.GetStore().GetEndpoint() == "":
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
+	case b.FailedRequest == step.Request:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, "see the coordinators' logs"))
+	case i >= 0:
+		return &wire.Outcome{Backup: withoutCounters(b.Holds[i])}
+	case RunningBackup(b) != nil:
+		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "another backup is running")
+		refusal.Refusal.RetryAfterMs = 500
+		return refusal
+	case len(b.Holds) >= maxBackupHolds:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
+	}
+	b = clone(b)
+	c.backups.Backups = b
+	b.AttemptMs, b.Last = step.WallMs, max(b.Last+1, uint64(step.WallMs))
+	h := &wire.BackupHold{Cluster: step.Cluster, Number: b.Last, Request: step.Request}
+	b.Holds, c.backups.opening = append(b.Holds, h), true
+	return &wire.Outcome{Backup: withoutCounters(h)}
+}
+
+func (c *Catalog) advanceBackup(h *wire.BackupHold, step *wire.BackupStep) {
+	b, running := c.backups.Backups, h.State == wire.BackupState_BACKUP_STATE_RUNNING
+	switch {
+	case step.Kind == wire.BackupStep_KIND_COMPLETE && running:
+		h.State, b.ScheduleMs, b.Failure = wire.BackupState_BACKUP_STATE_COMPLETE, b.AttemptMs, ""
+	case step.Kind == wire.BackupStep_KIND_FAIL && running:
+		h.State, b.Failure, b.FailedRequest = wire.BackupState_BACKUP_STATE_FAILED, step.Reason, h.Request
+	case step.Kind == wire.BackupStep_KIND_EXPIRE && h.State == wire.BackupState_BACKUP_STATE_COMPLETE:
+		h.State = wire.BackupState_BACKUP_STATE_EXPIRED
+	case step.Kind == wire.BackupStep_KIND_FORGET && h.State >= wire.BackupState_BACKUP_STATE_FAILED:
+		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
+	}
+}
+
+func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
+	b, before := c.backups.Backups, len(c.backups.Holds)
+	if b.Holds = slices.DeleteFunc(b.Holds, ends); len(b.Holds) < before && c.gauges.kept > 0 {
+		b.ReleaseFrom = c.tableID(1)
+	}
+}
+
+// followRegister takes a view of the register, which may be old.
+func (c *Catalog) followRegister(step *wire.BackupStep) {
+	b := c.backups.Backups
+	c.endHolds(func(h *wire.BackupHold) bool {
+		i, found := findHold(step.Holds, h.Number)
+		if found {
+			h.State = max(h.State, step.Holds[i].State)
+		}
+		return !found && h.Number <= step.Number
+	})
+	if h := RunningBackup(&wire.Backups{Holds: step.Holds}); h != nil && h.Number > b.Last {
+		b.Holds, c.backups.opening = append(b.Holds, withoutCounters(h)), true
+	}
+	b.Last = max(b.Last, step.Number)
+}
+
+// openHold puts the newest hold into force and freezes the state, with nothing in between. So the hold
+// keeps exactly what the backup names, and every replica, and so any later leader, has the same state to save.
+func (c *Catalog) openHold() {
+	h := RunningBackup(c.backups.Backups)
+	h.LastCounter = c.lastCounter
+	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
+		h.Open = append(h.Open, l.counter)
+	}
+	c.backups.opening, c.backups.frozen = false, c.Freeze()
+}
+
+func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
+	s.BackupFiles = uint64(c.gauges.kept)
+	if c.shard != BackupShard {
+		return
+	}
+	s.BackupFailure = c.backups.Failure
+	for _, h := range c.backups.Holds {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+			s.BackupUnixMs = h.Number
+		}
+	}
+}
+
+// Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
+// that backup's own among them, so the new cluster does not break the backups that it descends from.
+func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
+	if slices.Contains(c.incarnations, genesis.GetIncarnation()) {
+		return errors.New("the new incarnation is one that the old cluster had; init again with another")
+	}
+	settings := overlay(c.settings, genesis.GetSettings())
+	if settings.GetRoot() != c.settings.GetRoot() {
+		return fmt.Errorf("the backup names files under the root %q, not %q", c.settings.GetRoot(), settings.GetRoot())
+	}
+	c.settings = settings
+	c.reincarnate(&wire.Reincarnate{Incarnation: genesis.GetIncarnation()})
+	b := clone(c.backups.Backups)
+	for _, h := range b.Holds {
+		// From now on the store alone says whether each exists.
+		h.State = wire.BackupState_BACKUP_STATE_COMPLETE
+	}
+	b.Failure = ""
+	c.backups.Backups = b
+	return nil
+}

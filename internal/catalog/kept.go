@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// One release step visits tables until it has looked at about this many of them and of their records.
+const releaseStepItems = 8192
+
+// keptRuns have left their table, but backups name them. They become garbage only once those backups are
+// gone, so the collector never sees them, and what else was replaced goes on time.
+type keptRuns struct {
+	// A run is named by every backup from the first after its commit to the last before its removal.
+	first, last uint64
+	// The output's place and origin, as discard was given them, then the runs, without keys or blobs.
+	record string
+}
+
+func (k keptRuns) parse() (output Place, from origin, packed string) {
+	r := reader{s: k.record}
+	output, from = r.place(), r.origin()
+	return output, from, r.rest()
+}
+
+func (k keptRuns) files(yield func(origin, string) bool) {
+	_, _, packed := k.parse()
+	for run := range eachRun(packed) {
+		for f := range run.files() {
+			if !yield(run.origin(), f.name) {
+				return
+			}
+		}
+	}
+}
+
+func (k keptRuns) count() (n int64) {
+	for range k.files {
+		n++
+	}
+	return n
+}
+
+func (k keptRuns) namedBy(holds []*wire.BackupHold) bool {
+	i, _ := findHold(holds, k.first)
+	return i < len(holds) && holds[i].Number <= k.last
+}
+
+func (t *tableState) keptFiles(yield func(origin, string) bool) {
+	for _, k := range t.kept {
+		for from, name := range k.files {
+			if !yield(from, name) {
+				return
+			}
+		}
+	}
+}
+
+// Known yields the path of every file that is live, kept for a backup or waiting as garbage.
+func (t *tableState) Known(yield func(string) bool) {
+	for from, name := range t.known {
+		if !yield(t.path(from, name)) {
+			return
+		}
+	}
+}
+
+// committedBefore reports whether a token that did commit had done so when a hold was taken.
+// An import has no token, so it counts as older than every hold.
+func committedBefore(h *wire.BackupHold, counter uint64) bool {
+	if counter > h.LastCounter {
+		return false
+	}
+	_, open := slices.BinarySearch(h.Open, counter)
+	return !open
+}
+
+// keepForBackups takes the runs that a backup names out of those leaving a table, and returns the rest.
+func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) string {
+	holds := c.backups.Holds
+	if c.backups.opening {
+		holds = holds[:len(holds)-1]
+	}
+	if len(holds) == 0 {
+		return packed
+	}
+	newest := holds[len(holds)-1]
+	var rest []byte
+	k, record, offset := keptRuns{last: newest.Number}, c.buf[:0], 0
+	for run := range eachRun(packed) {
+		switch counter := run.origin().counter; {
+		case committedBefore(newest, counter):
+			if k.first == 0 {
+				rest = append(rest, packed[:offset]...)
+			}
+			oldest := sort.Search(len(holds), func(i int) bool { return committedBefore(holds[i], counter) })
+			if first := holds[oldest].Number; first != k.first {
+				c.addKept(t, k, record)
+				k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
+			}
+			record = appendSlimRun(record, run)
+		case k.first != 0:
+			rest = append(rest, run.record...)
+		}
+		offset += len(run.record)
+	}
+	if k.first == 0 {
+		return packed
+	}
+	c.addKept(t, k, record)
+	c.buf = record
+	return string(rest)
+}
+
+func appendSlimRun(b []byte, run *Run) []byte {
+	var files []*tampv1.File
+	for f := range run.files() {
+		files = append(files, &tampv1.File{Path: f.name, Bytes: f.bytes})
+	}
+	return appendRun(b, Place{}, run.origin(), files, 0)
+}
+
+func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
+	if len(record) > 0 {
+		c.touch(t)
+		k.record = string(record)
+		t.kept = append(t.kept, k)
+		c.gauges.kept += k.count()
+	}
+}
+
+func (c *Catalog) loadKept(t *Table, r *snapshotReader) error {
+	saved := &wire.KeptRuns{}
+	r.message(saved)
+	c.addKept(t, keptRuns{first: saved.GetFirst(), last: saved.GetLast()}, saved.GetRecord())
+	return nil
+}
+
+// releaseKept makes garbage of some runs whose backups are gone. Their delete delay starts now, which
+// also covers a reader that had just opened the backup.
+func (c *Catalog) releaseKept() {
+	b, budget := c.backups.Backups, releaseStepItems
+	if b.ReleaseFrom == 0 {
+		return
+	}
+	for t := range c.TablesAfter(b.ReleaseFrom - MaxShards) {
+		if b.ReleaseFrom = t.table; budget <= 0 {
+			return
+		}
+		released, done := c.releaseOf(t, budget)
+		if !done {
+			return
+		}
+		// Looking at a record costs far less than releasing it.
+		budget -= 1 + released + len(t.kept)/32
+	}
+	b.ReleaseFrom = 0
+}
+
+// releaseOf releases up to about limit files of a table, and reports whether that was all.
+func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
+	holds := c.backups.Holds
+	var stay []keptRuns
+	i := 0
+	for ; i < len(t.kept) && files < limit; i++ {
+		k := t.kept[i]
+		if k.namedBy(holds) {
+			stay = append(stay, k)
+			continue
+		}
+		output, from, packed := k.parse()
+		c.addGarbage(t, packed, output, from)
+		files += int(k.count())
+	}
+	if done = i == len(t.kept); files > 0 {
+		c.gauges.kept -= int64(files)
+		// Backups mostly end oldest first, so the released records are mostly at the front.
+		if done || len(stay) > 0 {
+			t.kept = append(stay, t.kept[i:]...)
+		} else {
+			t.kept = t.kept[i:]
+		}
+	}
+	return files, done
+}
+
+func (c *Catalog) checkKept(t *Table) error {
+	if from := c.backups.ReleaseFrom; from != 0 && from <= t.table {
+		return nil
+	}
+	for _, k := range t.kept {
+		if !k.namedBy(c.backups.Holds) {
+			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.first, k.last)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,323 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// How many missing files a message names.
+const maxNamedFiles = 10
+
+type backupCmd struct {
+	List   backupListCmd   `cmd:"" default:"withargs" help:"List the backups in the store. This is the default."`
+	Create backupCreateCmd `cmd:"" help:"Make a backup now, and print its id."`
+	Check  backupCheckCmd  `cmd:"" help:"Read a backup, and compare it with the files in the store."`
+	Delete backupDeleteCmd `cmd:"" help:"Delete backups, so that the files that only they name can go."`
+}
+
+// vaultFlags find the backups through a cluster, or without one.
+type vaultFlags struct {
+	StoreEndpoint string `group:"With no cluster" placeholder:"URL" help:"The S3 server that holds the backups."`
+	Bucket        string `group:"With no cluster" default:"tamp" help:"Its bucket."`
+	StoreRegion   string `group:"With no cluster" placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
+	Root          string `group:"With no cluster" default:"tamp" help:"The root that was given at init."`
+}
+
+func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (*backup.Vault, error) {
+	settings := &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: f.Bucket}}
+	if f.StoreEndpoint == "" {
+		err := cluster.stream(ctx, func(conn *connection) error {
+			settings = conn.node.GetSettings()
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
+		}
+		if settings.GetStore().GetEndpoint() == "" {
+			return nil, errors.New("the cluster holds only metadata, so it has no backups")
+		}
+	}
+	return backup.Open(settings)
+}
+
+// findBackup takes an id or "latest".
+func findBackup(ctx context.Context, vault *backup.Vault, name string) (backup.Info, error) {
+	if name != "latest" {
+		id, err := backup.ParseID(name)
+		if err != nil {
+			return backup.Info{}, usageError{err}
+		}
+		return vault.FindComplete(ctx, id)
+	}
+	infos, err := vault.List(ctx)
+	if err != nil {
+		return backup.Info{}, err
+	}
+	infos = slices.DeleteFunc(infos, func(in backup.Info) bool { return !in.Complete() })
+	if len(infos) == 0 {
+		return backup.Info{}, errors.New("found no complete backup; check --store-endpoint, --bucket and --root")
+	}
+	latest := infos[len(infos)-1]
+	if slices.ContainsFunc(infos, func(in backup.Info) bool { return in.ID.Cluster != latest.ID.Cluster }) {
+		return backup.Info{}, errors.New(`there are backups of several clusters, so "latest" could be the wrong one; give an id from "tamp backup list"`)
+	}
+	return latest, nil
+}
+
+type backupCreateCmd struct {
+	clusterFlag
+	Timeout time.Duration `default:"1h" help:"How long to wait. The backup goes on after that."`
+}
+
+func (c *backupCreateCmd) Run(ctx context.Context, out *console) error {
+	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
+		id, err := conn.CreateBackup(ctx)
+		if err == nil {
+			fmt.Fprintln(out.stdout, printable(id))
+		}
+		return err
+	})
+}
+
+type backupListCmd struct {
+	vaultFlags
+	connectFlags
+	jsonFlag
+}
+
+type listedBackup struct {
+	ID         string    `json:"id"`
+	Time       time.Time `json:"time"`
+	Complete   bool      `json:"complete"`
+	Shards     uint32    `json:"shards"`
+	Bytes      int64     `json:"bytes"`
+	RestoredAs []string  `json:"restored_as,omitempty"`
+}
+
+func (c *backupListCmd) Run(ctx context.Context, out *console) error {
+	vault, err := c.open(ctx, c.connectFlags)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	infos, err := vault.List(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		for _, in := range infos {
+			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs}))
+		}
+		return err
+	case len(infos) == 0:
+		fmt.Fprintln(out.stderr, "No backups found.")
+		return nil
+	}
+	g := newGrid(out.stdout, "BACKUP", "AGE", "SHARDS", "SIZE", "STATE")
+	for _, in := range infos {
+		state := "unfinished"
+		if in.Complete() {
+			state = "complete"
+		}
+		if len(in.RestoredAs) > 0 {
+			state += ", restored as " + strings.Join(in.RestoredAs, " and ")
+		}
+		g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), state)
+	}
+	return g.flush()
+}
+
+type backupCheckCmd struct {
+	Backup string `arg:"" help:"An id, or \"latest\"."`
+	Show   string `enum:"summary,missing,newer" default:"summary" commandLineOnly:"" help:"summary; or one path a line: missing, or newer."`
+	vaultFlags
+	connectFlags
+}
+
+func (*backupCheckCmd) Help() string {
+	return "It changes nothing. It fails if the backup is damaged, or names a file that is absent or has another size."
+}
+
+func (c *backupCheckCmd) Run(ctx context.Context, out *console) error {
+	vault, err := c.open(ctx, c.connectFlags)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	in, survey, err := surveyBackup(ctx, vault, c.Backup)
+	if err != nil {
+		return err
+	}
+	switch c.Show {
+	case "missing":
+		for _, path := range survey.Missing {
+			fmt.Fprintln(out.stdout, printable(path))
+		}
+	case "newer":
+		for _, object := range survey.Unknown {
+			fmt.Fprintln(out.stdout, object.Path)
+		}
+		return nil
+	default:
+		printSurvey(out, in, survey)
+	}
+	return missingFiles(survey)
+}
+
+func surveyBackup(ctx context.Context, vault *backup.Vault, name string) (backup.Info, *backup.Survey, error) {
+	in, err := findBackup(ctx, vault, name)
+	if err != nil {
+		return in, nil, err
+	}
+	survey, err := vault.Survey(ctx, in)
+	return in, survey, err
+}
+
+func printSurvey(out *console, in backup.Info, s *backup.Survey) {
+	fmt.Fprintf(out.stdout, "Backup %s has %s, with %s in %s. Files missing from the store: %s.\n",
+		in.ID, plural(s.Tables, "table"), plural(s.Rows, "row"), plural(s.Files, "file"), count(len(s.Missing)))
+	var bytes uint64
+	for _, object := range s.Unknown {
+		bytes += uint64(object.Bytes)
+	}
+	if len(s.Unknown) > 0 {
+		fmt.Fprintf(out.stdout, "Objects newer than the backup, or unknown to it: %s (%s). A restored cluster never deletes them.\n"+
+			"To list them: tamp backup check %s --show newer\n", count(len(s.Unknown)), byteSize(bytes), in.ID)
+	}
+}
+
+func missingFiles(s *backup.Survey) error {
+	if len(s.Missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the store lacks %s that the backup names, or has another size, such as:\n  %s",
+		plural(len(s.Missing), "file"), strings.Join(s.Missing[:min(len(s.Missing), maxNamedFiles)], "\n  "))
+}
+
+type backupDeleteCmd struct {
+	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
+	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
+	vaultFlags
+	connectFlags
+}
+
+func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
+	vault, err := c.open(ctx, c.connectFlags)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	infos, err := vault.List(ctx)
+	if err != nil {
+		return err
+	}
+	infos = slices.DeleteFunc(infos, func(in backup.Info) bool {
+		return c.Backup != in.ID.String() && c.Backup != fmt.Sprintf("%016x", in.ID.Cluster)
+	})
+	if len(infos) == 0 {
+		return fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
+	}
+	for _, in := range infos {
+		if len(in.RestoredAs) > 0 && !c.Restored {
+			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
+				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
+		}
+	}
+	for _, in := range infos {
+		if err := vault.Delete(ctx, in); err != nil {
+			return err
+		}
+		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
+	}
+	return nil
+}
+
+// exportBackup needs no cluster. It holds one shard in memory at a time.
+func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
+	vault, err := c.open(ctx, c.connectFlags)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	in, err := findBackup(ctx, vault, c.Backup)
+	if err != nil {
+		return err
+	}
+	w := manifest.NewWriter(out.stdout)
+	exported := map[string]bool{}
+	var files uint64
+	for shard := range in.Shards {
+		state, err := vault.Load(ctx, in, shard)
+		if err != nil {
+			return fmt.Errorf("the manifest is incomplete: %w", err)
+		}
+		for t := range state.TablesAfter(0) {
+			name := t.Spec().GetName()
+			if t.Dropped() || len(c.Tables) > 0 && !slices.Contains(c.Tables, name) {
+				continue
+			}
+			if err := exportImage(t.Image(), w); err != nil {
+				return fmt.Errorf("the manifest is incomplete: table %q: %w", name, err)
+			}
+			exported[name], files = true, files+t.Info().GetFiles()
+		}
+	}
+	for _, name := range c.Tables {
+		if !exported[name] {
+			return fmt.Errorf("the manifest is incomplete: the backup has no table %q", name)
+		}
+	}
+	if err := w.Finish(); err != nil {
+		return err
+	}
+	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID)
+	return nil
+}
+
+func exportImage(image *catalog.Image, w *manifest.Writer) error {
+	if image.Info().GetImporting() {
+		return errors.New("its own import was unfinished: name the other tables")
+	}
+	err := w.Spec(image.Spec())
+	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))
+		return err == nil
+	})
+	return err
+}
+
+type restoreFlags struct {
+	Restore      string `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
+	AllowMissing bool   `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
+}
+
+// prepare checks the backup and says what it holds.
+func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv1.Settings) (backup.Info, error) {
+	if settings.GetStore() == nil {
+		return backup.Info{}, usagef("--restore needs --store-endpoint, to find the backup")
+	}
+	vault, err := backup.Open(settings)
+	if err != nil {
+		return backup.Info{}, err
+	}
+	defer vault.Close()
+	in, survey, err := surveyBackup(ctx, vault, f.Restore)
+	if err != nil {
+		return in, fmt.Errorf("nothing was changed: %w", err)
+	}
+	printSurvey(out, in, survey)
+	if err := missingFiles(survey); err != nil && !f.AllowMissing {
+		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
+	}
+	return in, nil
+}
