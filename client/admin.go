@@ -15,7 +15,19 @@ import (
 
 // CreateTable makes a table. It also succeeds if the table exists with this very spec.
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
-	return unary(ctx, c, tampv1.TampClient.CreateTable, &tampv1.CreateTableRequest{Spec: spec})
+	var table *tampv1.Table
+	var droppedID uint64
+	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
+		for {
+			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID)})
+			id := refusalOf(err).GetDroppedId()
+			if id == 0 {
+				return err
+			}
+			droppedID = id
+		}
+	})
+	return table, err
 }
 
 // GetTable returns a table's spec, version and totals.
@@ -24,7 +36,7 @@ func (c *Client) GetTable(ctx context.Context, table string) (*tampv1.Table, err
 	return response.GetTable(), err
 }
 
-// AlterTable changes a table's policy, or pauses or resumes its merging or deleting.
+// AlterTable changes a table's policy, pauses or retention, drops cells or a file, or forces a merge.
 // If the request has no id, it applies to the table as it is now.
 func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableRequest) (*tampv1.Table, error) {
 	if request.GetId() == 0 {
@@ -80,13 +92,28 @@ func (c *Client) ListTables(ctx context.Context, prefix string) ([]*tampv1.Table
 	return tables, nil
 }
 
+// FindUnknown returns those of some objects, which were seen in a table's folders, that Tamp neither uses nor will collect.
+func (c *Client) FindUnknown(ctx context.Context, tableID uint64, paths []string) ([]string, error) {
+	response, err := unary(ctx, c, tampv1.TampClient.FindUnknown, &tampv1.FindUnknownRequest{TableId: tableID, Paths: paths})
+	return response.GetPaths(), err
+}
+
 // ListJobs returns jobs that are running, waiting or quarantined.
 func (c *Client) ListJobs(ctx context.Context, request *tampv1.ListJobsRequest) (*tampv1.ListJobsResponse, error) {
 	return unary(ctx, c, tampv1.TampClient.ListJobs, request)
 }
 
 // Configure changes the settings that are not zero, and returns them all.
+// If they have no revision, it applies to the settings as they are now.
 func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tampv1.Settings, error) {
+	if settings.SizeVT() > 0 && settings.GetRevision() == 0 {
+		seen, err := c.Configure(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		settings = proto.CloneOf(settings)
+		settings.Revision = seen.GetRevision()
+	}
 	return unary(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
 }
 

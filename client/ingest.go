@@ -30,9 +30,17 @@ func (in *Ingest) Commit(ctx context.Context, runs ...*tampv1.Run) (version uint
 // at 1 and rises by 1. If another ingest has committed this one, the error is a duplicate verdict, and
 // nothing was added. [Client.Sequence] says where to resume.
 func (in *Ingest) CommitSequence(ctx context.Context, producer string, sequence uint64, runs ...*tampv1.Run) (version uint64, err error) {
-	answer, err := in.client.insist(ctx, commitCall(&tampv1.CommitRequest{
-		Token: in.GetToken(), Runs: runs, Producer: producer, Sequence: sequence,
-	}))
+	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: runs, Producer: producer, Sequence: sequence})
+}
+
+// Replace is Commit for a sound copy of the quarantined run that holds a path. The files take that run's
+// place, and must have the same rows.
+func (in *Ingest) Replace(ctx context.Context, path string, files ...*tampv1.File) (version uint64, err error) {
+	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: []*tampv1.Run{{Files: files}}, Replaces: path})
+}
+
+func (in *Ingest) commit(ctx context.Context, request *tampv1.CommitRequest) (version uint64, err error) {
+	answer, err := in.client.insist(ctx, commitCall(request))
 	if err == nil {
 		err = commitError(answer)
 	}

@@ -48,6 +48,7 @@ func TestScripts(t *testing.T) {
 			"node":       faultNode,
 			"ports":      pickPorts,
 			"eventually": eventually,
+			"object":     changeObject,
 			"empty":      emptyFolder,
 		},
 	})

@@ -3,11 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/door"
+	"github.com/quarrystone/tamp/internal/retention"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -15,12 +18,21 @@ import (
 
 // CreateTable implements tampv1.TampServer.
 func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableRequest) (*tampv1.Table, error) {
-	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: req}})
-	return outcome.GetTable(), err
+	// The door may send a command more than once, so every one names the drop that it follows.
+	for droppedID := req.GetDroppedId(); ; {
+		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID)}
+		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: guarded}})
+		if droppedID = outcome.GetRefusal().GetDroppedId(); droppedID == 0 || req.DroppedId != nil {
+			return outcome.GetTable(), err
+		}
+	}
 }
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	if err := retention.CheckCutoff(req.Retention, time.Now()); err != nil {
+		return nil, badRequest(err)
+	}
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 	return outcome.GetTable(), err
 }
@@ -48,12 +60,28 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := checkStore(&tampv1.Store{Endpoint: req.GetSettings().GetStore().GetEndpoint(), Bucket: cmp.Or(bucket, "none")}); err != nil {
 		return nil, err
 	}
+	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
+		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
+		if err != nil {
+			return nil, err
+		}
+		req.Settings.Revision = seen.Revision
+	}
 	calls := make([]door.Call, shards)
 	for shard := range shards {
 		calls[shard] = door.Call{ID: uint64(shard), Shard: shard, Command: call.Command}
 	}
-	outcome, err := s.perform(ctx, calls...)
-	return outcome.GetSettings(), err
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
+	var newest *tampv1.Settings
+	for _, o := range outcomes {
+		if o.GetRefusal() != nil {
+			return nil, statusOfRefusal(o.Refusal)
+		}
+		if o.GetSettings().GetRevision() > newest.GetRevision() {
+			newest = o.Settings
+		}
+	}
+	return newest, err
 }
 
 // Init implements tampv1.TampServer.
@@ -120,7 +148,7 @@ func (s *Service) route(cmd *wire.Command) (call door.Call, shards uint32, err e
 	return call, genesis.Shards, nil
 }
 
-// perform returns the first call's outcome, unless any was refused.
+// perform returns the first call's outcome or, with an error, the first that was refused.
 func (s *Service) perform(ctx context.Context, calls ...door.Call) (*wire.Outcome, error) {
 	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
 	if err != nil {
@@ -128,7 +156,7 @@ func (s *Service) perform(ctx context.Context, calls ...door.Call) (*wire.Outcom
 	}
 	for _, o := range outcomes {
 		if o.Refusal != nil {
-			return nil, statusOfRefusal(o.Refusal)
+			return o, statusOfRefusal(o.Refusal)
 		}
 	}
 	return outcomes[0], nil

@@ -22,7 +22,7 @@ var (
 	defaultSettings = &tampv1.Settings{
 		LeaseMs: 10_000, DeleteDelayMs: 600_000, VerdictMemoryMs: 600_000,
 		NoProgressMs: 600_000, MaxPinMs: 3_600_000, Root: "tamp",
-		BackupEveryMs: 3_600_000, BackupsKept: 24,
+		BackupEveryMs: 3_600_000, BackupsKept: 24, Revision: 1,
 	}
 )
 
@@ -44,6 +44,17 @@ func overlay[M any, P interface {
 	out := clone(base)
 	proto.Merge(out, changes)
 	return out
+}
+
+// createUnlessDropped keeps a request that was made before a drop from taking effect after it.
+func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
+	name := req.GetSpec().GetName()
+	if id := c.droppedIDs[name]; req.DroppedId != nil && req.GetDroppedId() != id && c.byName[name] == nil {
+		outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
+		outcome.Refusal.DroppedId = id
+		return outcome
+	}
+	return c.createTable(req.GetSpec())
 }
 
 func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
@@ -68,34 +79,6 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 func (c *Catalog) name(t *Table) {
 	c.byName[t.spec.GetName()] = t
 	c.formats[t.spec.GetFormat()]++
-}
-
-func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
-	t := c.byName[req.GetTable()]
-	if t == nil {
-		return noTable(req.GetTable())
-	}
-	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
-	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
-	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
-		if proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused {
-			return &wire.Outcome{Table: t.Info()}
-		}
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
-	}
-	c.touch(t)
-	t.revision++
-	t.spec = spec
-	if req.GetPolicy() != nil {
-		size, pairs := t.measure()
-		c.setSize(t, size, pairs)
-	}
-	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
-	if req.GetPolicy() != nil || req.MergingPaused != nil {
-		c.tableChanged(t)
-	}
-	return &wire.Outcome{Table: t.Info()}
 }
 
 func (c *Catalog) tableChanged(t *Table) {
@@ -136,6 +119,8 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())
+	c.droppedIDs[req.GetTable()] = t.table
+	t.retention, t.forced = nil, nil
 	if c.formats[t.spec.GetFormat()]--; c.formats[t.spec.GetFormat()] == 0 {
 		delete(c.formats, t.spec.GetFormat())
 	}
@@ -158,6 +143,14 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 		"table %q has no job %d: it may have ended", req.GetTable(), req.GetJob())
 }
 
+// A revision further ahead than this is made up, and could use up the numbers.
+const maxMissedRevisions = 1 << 20
+
+// ChangesSettings reports whether a request to configure is more than a read.
+func ChangesSettings(changes *tampv1.Settings) bool {
+	return changes.SizeVT() > (&tampv1.Settings{Revision: changes.GetRevision()}).SizeVT()
+}
+
 func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
 	next := overlay(c.settings, changes)
 	next.Blocked = cmp.Or(changes.GetBlocked(), c.settings.GetBlocked()) // An overlay would join the lists.
@@ -167,6 +160,18 @@ func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"the root, the bucket and whether there is a store are fixed at init")
 	}
+	// A shard that missed a change is behind what the caller saw, and catches up here.
+	seen, revision := cmp.Or(changes.GetRevision(), c.settings.GetRevision()), c.settings.GetRevision()
+	next.Revision = revision
+	current := revision <= seen && seen-revision < maxMissedRevisions
+	if !ChangesSettings(changes) || (!current && proto.Equal(next, c.settings)) {
+		return &wire.Outcome{Settings: c.settings}
+	}
+	if !current {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"the settings are at revision %d, not %d: look at them again, and repeat the change if it is still wanted", revision, seen)
+	}
+	next.Revision = seen + 1
 	c.settings = next
 	return &wire.Outcome{Settings: next}
 }

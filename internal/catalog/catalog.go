@@ -54,7 +54,8 @@ type Catalog struct {
 
 	// The rest is derived.
 	gauges      gauges
-	formats     map[string]int // How many tables have each.
+	formats     map[string]int    // How many tables have each.
+	droppedIDs  map[string]uint64 // The last dropped table of each name.
 	dueGarbage  *btree.BTreeG[garbageHead]
 	lastDueMs   int64
 	holding     btree.Map[uint64, *Table] // Tables with held garbage.
@@ -85,6 +86,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		totals:       &wire.Totals{},
 		tables:       map[uint64]*Table{},
 		byName:       map[string]*Table{},
+		droppedIDs:   map[string]uint64{},
 		formats:      map[string]int{},
 		leases:       newLeaseSet(),
 		waiting:      map[uint64]*Job{},
@@ -150,7 +152,7 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_RevokeCredential:
 		return c.revokeCredential(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:
-		return c.createTable(op.CreateTable.GetSpec())
+		return c.createUnlessDropped(op.CreateTable)
 	case *wire.Command_AlterTable:
 		return c.alterTable(op.AlterTable)
 	case *wire.Command_DropTable:

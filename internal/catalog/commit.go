@@ -32,6 +32,8 @@ func (c *Catalog) commit(owner uint64, req *tampv1.CommitRequest) *wire.Outcome 
 	commit := c.commitIngest
 	if l.job != nil {
 		commit = c.commitAttempt
+	} else if req.GetReplaces() != "" {
+		commit = c.commitReplacement
 	}
 	if fault := commit(l, req, from, len(prefix)); fault != nil {
 		return fault
@@ -101,6 +103,10 @@ func (c *Catalog) commitIngest(l *lease, req *tampv1.CommitRequest, from origin,
 	if dropped(req.GetDrops()) {
 		return invalid("an ingest has no inputs, so it can drop no rows")
 	}
+	// A replayed step is a duplicate, even if its windows have expired since.
+	if reason := t.expired(runs); reason != "" && (producer == "" || req.GetSequence() > t.Sequence(producer)) {
+		return invalid("%s", reason)
+	}
 	if producer != "" {
 		switch last := t.Sequence(producer); {
 		case req.GetSequence() <= last:
@@ -144,8 +150,8 @@ func (c *Catalog) commitAttempt(l *lease, req *tampv1.CommitRequest, from origin
 	switch runs := req.GetRuns(); {
 	case len(runs) > 1:
 		return invalid("a job's outputs are one run, not %d", len(runs))
-	case req.GetProducer() != "":
-		return invalid("only an ingest has a producer")
+	case req.GetProducer() != "" || req.GetReplaces() != "":
+		return invalid("only an ingest has a producer, or a path to replace")
 	case len(runs) == 1:
 		outputs = runs[0].GetFiles()
 	}

@@ -136,9 +136,9 @@ func (t *Table) Signal(spare Signal) Signal {
 
 // Changes yields each span that changed and that the filters touch, and then the runs now in it.
 func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func(*tampv1.Run) bool) {
-	unpacker, keep := unpacker{folder: u.folder, sizeHint: maxPageBytes}, keyFilter(filter)
+	unpacker, keep, cells := unpacker{folder: u.folder, sizeHint: maxPageBytes}, keyFilter(filter), cellsOf(filter)
 	for _, s := range joinSpans(u.changes) {
-		if !s.selectedBy(filter) {
+		if !s.in(cells) {
 			continue
 		}
 		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
@@ -153,11 +153,6 @@ func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.S
 			}
 		}
 	}
-}
-
-func (a Cell) selectedBy(filter *tampv1.ListFilesRequest) bool {
-	return (filter.Partition == nil || a.Partition == filter.GetPartition()) &&
-		(filter.MinWindow == nil || a.Window >= filter.GetMinWindow()) && (filter.MaxWindow == nil || a.Window <= filter.GetMaxWindow())
 }
 
 // joinSpans returns the union of the changes' spans, in a listing's order.

@@ -21,21 +21,42 @@ func (t *Table) Image() *Image {
 }
 
 // List yields the runs that a listing's filters select, without their files outside its key range.
-// It seeks past the cells that the filters leave out.
 func (im *Image) List(filter *tampv1.ListFilesRequest, yield func(*tampv1.Run) bool) {
 	u := unpacker{folder: im.folder, sizeHint: maxPageBytes}
 	keep := keyFilter(filter)
-	minWindow, maxWindow := int64(math.MinInt64), int64(math.MaxInt64)
-	if filter.MinWindow != nil {
-		minWindow = filter.GetMinWindow()
+	im.runsIn(cellsOf(filter), func(run *Run) bool {
+		out := u.run(run, keep)
+		return out == nil || yield(out)
+	})
+}
+
+func cellsOf(filter *tampv1.ListFilesRequest) *tampv1.Cells {
+	return &tampv1.Cells{Partition: filter.Partition, MinWindow: filter.MinWindow, MaxWindow: filter.MaxWindow}
+}
+
+func windowsOf(cells *tampv1.Cells) (minWindow, maxWindow int64) {
+	minWindow, maxWindow = math.MinInt64, math.MaxInt64
+	if cells.MinWindow != nil {
+		minWindow = cells.GetMinWindow()
 	}
-	if filter.MaxWindow != nil {
-		maxWindow = filter.GetMaxWindow()
+	if cells.MaxWindow != nil {
+		maxWindow = cells.GetMaxWindow()
 	}
-	for next, seek := (Cell{filter.GetPartition(), minWindow}), true; seek; {
+	return minWindow, maxWindow
+}
+
+func (a Cell) in(cells *tampv1.Cells) bool {
+	minWindow, maxWindow := windowsOf(cells)
+	return (cells.Partition == nil || a.Partition == cells.GetPartition()) && minWindow <= a.Window && a.Window <= maxWindow
+}
+
+// runsIn yields the runs of some cells, and seeks past the others. The Run is reused.
+func (im *Image) runsIn(cells *tampv1.Cells, yield func(*Run) bool) {
+	minWindow, maxWindow := windowsOf(cells)
+	for next, seek := (Cell{cells.GetPartition(), minWindow}), true; seek; {
 		seek = false
 		for run := range im.runs.from(Place{Cell: next}) {
-			if filter.Partition != nil && run.Partition != filter.GetPartition() {
+			if cells.Partition != nil && run.Partition != cells.GetPartition() {
 				return
 			}
 			if run.Window < minWindow || run.Window > maxWindow {
@@ -45,7 +66,7 @@ func (im *Image) List(filter *tampv1.ListFilesRequest, yield func(*tampv1.Run) b
 				}
 				break
 			}
-			if out := u.run(run, keep); out != nil && !yield(out) {
+			if !yield(run) {
 				return
 			}
 		}

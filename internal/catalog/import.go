@@ -108,6 +108,9 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
+		if reason := t.expired(req.GetRuns()[i : i+1]); reason != "" && !outcome.Present[i] {
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+		}
 		if !outcome.Present[i] && t.lastPosition != t.importedRuns {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())

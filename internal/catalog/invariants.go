@@ -50,6 +50,11 @@ func (c *Catalog) checkTable(t *Table) error {
 	if err := c.checkKept(t); err != nil {
 		return err
 	}
+	for run := range t.Runs {
+		if t.retention != nil && run.Window < t.retention.GetCutoff() {
+			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.retention.GetCutoff())
+		}
+	}
 	seen := map[string]bool{}
 	for from, name := range t.known {
 		path := t.path(from, name)

@@ -75,8 +75,7 @@ func Check(cmd *wire.Command) error {
 	case *wire.Command_CreateTable:
 		return checkSpec(op.CreateTable.GetSpec())
 	case *wire.Command_AlterTable:
-		return cmp.Or(CheckTableName(op.AlterTable.GetTable()), checkPolicy(op.AlterTable.GetPolicy()),
-			checkText("the format's options", op.AlterTable.GetFormatOptions(), maxOptionsBytes))
+		return checkAlter(op.AlterTable)
 	case *wire.Command_DropTable:
 		return CheckTableName(op.DropTable.GetTable())
 	case *wire.Command_CancelJob:
@@ -172,6 +171,7 @@ func checkCommit(req *tampv1.CommitRequest) error {
 	}
 	return cmp.Or(checkToken(req.GetToken()),
 		atMost("the number of files", files, maxCommitFiles),
+		checkText("the path to replace", req.GetReplaces(), maxPathBytes),
 		checkText("the producer", req.GetProducer(), maxLabelBytes),
 		atMost("the count of dropped rows", max(req.GetDrops().GetOverwritten(), req.GetDrops().GetTombstones()), maxDrops))
 }

@@ -62,7 +62,10 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
 	t.revision = h.GetRevision()
-	if !t.dropped {
+	t.retention, t.forced, t.lastAlter = h.GetRetention(), h.GetForced(), h.GetLastAlter()
+	if t.dropped {
+		c.droppedIDs[t.spec.GetName()] = t.table
+	} else {
 		c.name(t)
 	}
 	for _, p := range h.GetProducers() {

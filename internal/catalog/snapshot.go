@@ -131,7 +131,8 @@ func (w *snapshotWriter) table(im *Image) {
 		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
-		Kept: uint64(len(im.kept)),
+		Kept:      uint64(len(im.kept)),
+		Retention: im.retention, Forced: im.forced, LastAlter: im.lastAlter,
 	}
 	im.producers.Scan(func(name string, sequence uint64) bool {
 		header.Producers = append(header.Producers, &wire.Producer{Name: name, Sequence: sequence})

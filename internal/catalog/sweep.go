@@ -1,5 +1,7 @@
 package catalog
 
+import "slices"
+
 // A Sweep judges objects against one version of the catalog. It must be taken, by a linearizable
 // read, after the objects were seen. No rule uses an object's age.
 type Sweep struct {
@@ -111,4 +113,34 @@ func (g *garbageLog) bodies(yield func(string) bool) {
 		}
 	}
 	g.records(func(_ uint64, body string) bool { return yield(body) })
+}
+
+// Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
+func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
+	t, root, incarnation, lastCounter := c.tables[table], c.settings.GetRoot(), c.Incarnation(), c.lastCounter
+	if t == nil {
+		return func() []string { return paths }
+	}
+	image := t.Image()
+	return func() []string {
+		// A path under a token of this incarnation is live, garbage, an orphan or still being written.
+		doubtful := map[ObjectName]bool{}
+		var unknown []string
+		for _, path := range paths {
+			n, ok := ParsePath(root, path)
+			if ok = ok && n.Table == table; !ok || n.Incarnation != incarnation || n.Counter == 0 || n.Counter > lastCounter {
+				unknown, doubtful[n] = append(unknown, path), true
+			}
+		}
+		if len(unknown) == 0 {
+			return nil
+		}
+		known := map[string]bool{}
+		for from, name := range image.known {
+			if doubtful[ObjectName{from.incarnation, table, from.counter, name}] {
+				known[image.path(from, name)] = true
+			}
+		}
+		return slices.DeleteFunc(unknown, func(path string) bool { return known[path] })
+	}
 }

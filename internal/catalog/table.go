@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -33,6 +34,9 @@ type tableState struct {
 	dropped        bool
 	mergingPaused  bool
 	deletingPaused bool
+	retention      *tampv1.Retention   // Nil if it is off. Replaced, never changed.
+	forced         []*wire.ForcedMerge // Likewise.
+	lastAlter      uint64              // The fingerprint of the request that made this revision.
 
 	runs      runList
 	producers *btree.Map[string, uint64]
@@ -111,8 +115,8 @@ func (t *tableState) Info() *tampv1.Table {
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
-		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Revision: t.revision,
 		Importing: t.importing, UnneededFiles: t.unneeded.files,
+		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Revision: t.revision, Retention: t.retention,
 	}
 }
 

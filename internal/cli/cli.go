@@ -24,7 +24,7 @@ type commands struct {
 	Demo demoCmd `cmd:"" group:"Try it" help:"Drain a backfill on a throwaway cluster, kill its leader, and check every row."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run a store, three coordinators and workers on this machine, until Ctrl-C."`
 
-	Table tableCmd `cmd:"" group:"Data" help:"Create, list, show, alter and drop tables."`
+	Table tableCmd `cmd:"" group:"Data" help:"Create, inspect, change, repair and drop tables."`
 	Put   putCmd   `cmd:"" group:"Data" help:"Add rows from JSON Lines or CSV to a table, in one transaction."`
 	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
 	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
@@ -37,6 +37,9 @@ type commands struct {
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
 	Build      buildCmd      `cmd:"" group:"Operate" help:"Block or unblock a build of the worker."`
+	Pause      pauseCmd      `cmd:"" group:"Operate" help:"Pause merging or deleting, for some tables or all."`
+	Resume     resumeCmd     `cmd:"" group:"Operate" help:"Resume merging or deleting, for some tables or all."`
+	Verify     verifyCmd     `cmd:"" group:"Operate" help:"Compare the catalog with the store, and name what is missing, damaged or unknown."`
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
 	Backup     backupCmd     `cmd:"" group:"Operate" help:"Make, list, check and delete backups of the catalog."`
 	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`

@@ -18,13 +18,10 @@ import (
 )
 
 type filterFlags struct {
-	Partition *string `placeholder:"LABEL" commandLineOnly:"" help:"Only this partition."`
-	Window    *int64  `placeholder:"N" xor:"min-window,max-window" commandLineOnly:"" help:"Only this window."`
-	MinWindow *int64  `placeholder:"N" xor:"min-window" commandLineOnly:"" help:"Only this window and later ones."`
-	MaxWindow *int64  `placeholder:"N" xor:"max-window" commandLineOnly:"" help:"Only this window and earlier ones."`
-	Key       string  `placeholder:"KEY" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
-	MinKey    string  `placeholder:"KEY" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
-	MaxKey    string  `placeholder:"KEY" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
+	cellFlags
+	Key    string `placeholder:"KEY" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
+	MinKey string `placeholder:"KEY" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
+	MaxKey string `placeholder:"KEY" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
 }
 
 func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
@@ -34,11 +31,12 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 		}
 		return []byte(key)
 	}
+	cells := f.cells()
 	return &tampv1.ListFilesRequest{
 		Table:     table,
 		Partition: f.Partition,
-		MinWindow: cmp.Or(f.Window, f.MinWindow),
-		MaxWindow: cmp.Or(f.Window, f.MaxWindow),
+		MinWindow: cells.MinWindow,
+		MaxWindow: cells.MaxWindow,
 		MinKey:    bound(f.MinKey),
 		MaxKey:    bound(f.MaxKey),
 	}

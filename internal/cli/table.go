@@ -16,6 +16,12 @@ type tableCmd struct {
 	Show   tableShowCmd   `cmd:"" help:"Show a table's totals and policy."`
 	Alter  tableAlterCmd  `cmd:"" help:"Change a table's policy, or pause its merging or deleting."`
 	Drop   tableDropCmd   `cmd:"" help:"Drop a table. Its files are deleted after the delete delay."`
+
+	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
+	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
+	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
+	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
+	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
 }
 
 type tableArg struct {
@@ -148,7 +154,6 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	if asJSON {
 		return printJSON(out.stdout, t)
 	}
-	switchWord := map[bool]string{false: "on", true: "paused"}
 	policy := t.Spec.GetPolicy()
 	g := newGrid(out.stdout)
 	g.row("table", fmt.Sprintf("%s (id %d, version %d)", t.Spec.Name, t.Id, t.Version))
@@ -160,8 +165,9 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
 	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
 	g.row("garbage", fmt.Sprintf("%s, %s held", plural(t.GarbageFiles, "file"), count(t.HeldFiles)))
-	g.row("merging", switchWord[t.MergingPaused])
-	g.row("deleting", switchWord[t.DeletingPaused])
+	g.row("merging", switchWord(t.MergingPaused))
+	g.row("deleting", switchWord(t.DeletingPaused))
+	g.row("retention", describeRetention(t.Retention))
 	g.row("fan-in", policy.GetFanIn())
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))
 	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
@@ -213,7 +219,7 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 
 type tableDropCmd struct {
 	tableArg
-	Yes bool `short:"y" commandLineOnly:"" help:"Drop it even if it has files."`
+	removalFlags
 	connectFlags
 }
 
@@ -223,9 +229,9 @@ func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		if table.Files > 0 && !c.Yes {
-			return fmt.Errorf("nothing was changed: table %q has %s in %s, and a drop cannot be undone. To drop it, add --yes",
-				c.Table, plural(table.Rows, "row"), plural(table.Files, "file"))
+		what := fmt.Sprintf("table %q, with %s in %s", c.Table, plural(table.Rows, "row"), plural(table.Files, "file"))
+		if ok, err := c.confirm(out, what, table.Files); !ok {
+			return err
 		}
 		if err := conn.DropTable(ctx, c.Table, table.Id); err != nil {
 			return err

@@ -22,7 +22,7 @@ func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
 		t.removeFresh(h.Position)
 		return choice{}, false
 	}
-	first, n := choose(stretch, fanIn, h.quiet || pressed(t.Table))
+	first, n := choose(stretch, fanIn, h.quiet || pressed(t.Table) || t.Forced(stretch[1].Place))
 	if n == 0 {
 		d.rest(t, h, stretch)
 		return choice{}, false

@@ -26,6 +26,7 @@ http:
     - {selector: tamp.v1.Tamp.RevokeCredential, delete: "/v1/credentials/{name}"}
     - {selector: tamp.v1.Tamp.ListCredentials, get: /v1/credentials}
     - {selector: tamp.v1.Tamp.CreateBackup, post: /v1/backups, body: "*"}
+    - {selector: tamp.v1.Tamp.FindUnknown, post: /v1/unknown, body: "*"}
     - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
     - {selector: tamp.v1.Tamp.Override, post: /v1/override}

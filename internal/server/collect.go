@@ -10,7 +10,9 @@ import (
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/collector"
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/retention"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // collect runs a collector and a keeper of backups for each of the node's replicas, from init until ctx ends.
@@ -23,6 +25,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		if n.Hosts(id) {
+			collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, log.With("shard", id)) })
 			collectors.Go(func() { collector.Run(ctx, hosted{n, service, id}, collector.OpenS3, log.With("shard", id)) })
 			collectors.Go(func() { backup.Run(ctx, n.Genesis(), id, hosted{n, service, id}, log.With("shard", id)) })
 		}
@@ -53,4 +56,9 @@ func (h hosted) Log(ctx context.Context, reports []*wire.Collected) error {
 
 func (h hosted) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
 	return h.service.LogBackupStep(ctx, shard, step)
+}
+
+func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error {
+	_, err := h.service.AlterTable(ctx, req)
+	return err
 }

@@ -323,7 +323,10 @@ type TableHeader struct {
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
 	// How many KeptRuns end the table.
-	Kept          uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept          uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
+	Retention     *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	Forced        []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
+	LastAlter     uint64         `protobuf:"fixed64,13,opt,name=last_alter,json=lastAlter,proto3" json:"last_alter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +459,80 @@ func (x *TableHeader) GetKept() uint64 {
 	return 0
 }
 
+func (x *TableHeader) GetRetention() *v1.Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *TableHeader) GetForced() []*ForcedMerge {
+	if x != nil {
+		return x.Forced
+	}
+	return nil
+}
+
+func (x *TableHeader) GetLastAlter() uint64 {
+	if x != nil {
+		return x.LastAlter
+	}
+	return 0
+}
+
+// In these cells, the runs up to a position are merged without waiting.
+type ForcedMerge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         *v1.Cells              `protobuf:"bytes,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedMerge) Reset() {
+	*x = ForcedMerge{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedMerge) ProtoMessage() {}
+
+func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
+func (*ForcedMerge) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForcedMerge) GetCells() *v1.Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ForcedMerge) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 type Producer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -466,7 +543,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +555,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +568,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Producer) GetName() string {
@@ -518,7 +595,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +607,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +620,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -578,7 +655,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +667,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +680,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -699,7 +776,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +788,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +801,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -802,7 +879,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +891,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +904,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -870,7 +947,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +959,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +972,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -987,7 +1064,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1076,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1089,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1063,7 +1140,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xea\x03\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xeb\x04\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1079,7 +1156,14 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
 	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
-	"\x04kept\x182 \x01(\x04R\x04kept\":\n" +
+	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
+	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
+	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12\x1d\n" +
+	"\n" +
+	"last_alter\x18\r \x01(\x06R\tlastAlter\"M\n" +
+	"\vForcedMerge\x12$\n" +
+	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\":\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"=\n" +
@@ -1151,42 +1235,48 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
 	(*Totals)(nil),            // 2: tamp.wire.Totals
 	(*TableHeader)(nil),       // 3: tamp.wire.TableHeader
-	(*Producer)(nil),          // 4: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 5: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 6: tamp.wire.SavedJob
-	(*Trouble)(nil),           // 7: tamp.wire.Trouble
-	(*Blame)(nil),             // 8: tamp.wire.Blame
-	(*SavedLease)(nil),        // 9: tamp.wire.SavedLease
-	(*SavedVerdicts)(nil),     // 10: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 11: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 12: tamp.v1.CredentialList
-	(*Backups)(nil),           // 13: tamp.wire.Backups
-	(*v1.TableSpec)(nil),      // 14: tamp.v1.TableSpec
-	(v1.ReleaseCause)(0),      // 15: tamp.v1.ReleaseCause
+	(*ForcedMerge)(nil),       // 4: tamp.wire.ForcedMerge
+	(*Producer)(nil),          // 5: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 6: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 7: tamp.wire.SavedJob
+	(*Trouble)(nil),           // 8: tamp.wire.Trouble
+	(*Blame)(nil),             // 9: tamp.wire.Blame
+	(*SavedLease)(nil),        // 10: tamp.wire.SavedLease
+	(*SavedVerdicts)(nil),     // 11: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 12: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 13: tamp.v1.CredentialList
+	(*Backups)(nil),           // 14: tamp.wire.Backups
+	(*v1.TableSpec)(nil),      // 15: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 16: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 17: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 18: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	11, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	12, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	12, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	13, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	13, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	14, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	4,  // 5: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	5,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	7,  // 7: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	15, // 8: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	8,  // 9: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 10: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	15, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	5,  // 5: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	6,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	16, // 7: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	4,  // 8: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	17, // 9: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	8,  // 10: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	18, // 11: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	9,  // 12: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 13: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1201,7 +1291,7 @@ func file_internal_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

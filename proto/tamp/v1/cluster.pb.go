@@ -237,6 +237,9 @@ type Settings struct {
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Builds of the worker that get no jobs. Configure replaces the whole list, if it is set.
 	Blocked *BuildList `protobuf:"bytes,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// From 1, and rises with each change. In Configure it is the revision that the caller last saw, so
+	// that a delayed retry cannot undo a later change. If it is 0 there, the node looks it up.
+	Revision uint64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The time between scheduled backups, in a cluster with a store. Default 1 hour.
 	BackupEveryMs uint64 `protobuf:"varint,50,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`
 	// How many complete backups are kept. Default 24.
@@ -329,6 +332,13 @@ func (x *Settings) GetBlocked() *BuildList {
 		return x.Blocked
 	}
 	return nil
+}
+
+func (x *Settings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 func (x *Settings) GetBackupEveryMs() uint64 {
@@ -1699,7 +1709,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
-	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\xf0\x02\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\x8c\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -1709,7 +1719,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"max_pin_ms\x18\x05 \x01(\x04R\bmaxPinMs\x12$\n" +
 	"\x05store\x18\x06 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
 	"\x04root\x18\a \x01(\tR\x04root\x12,\n" +
-	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\x12&\n" +
+	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\x12\x1a\n" +
+	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\"#\n" +
 	"\tBuildList\x12\x16\n" +

@@ -777,8 +777,11 @@ type CommitRequest struct {
 	Runs  []*Run `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	Drops *Drops `protobuf:"bytes,3,opt,name=drops,proto3" json:"drops,omitempty"`
 	// Optional, for an ingest. A producer's sequence starts at 1 and rises by 1.
-	Producer      string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
-	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Producer string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Optional, for an ingest of one run: the path of a file of a quarantined run. The new run takes that
+	// run's place, and must have the same rows.
+	Replaces      string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +849,13 @@ func (x *CommitRequest) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 type ReleaseRequest struct {
@@ -979,10 +989,12 @@ func (x *Verdict) GetReason() string {
 
 // A call that was not carried out. It says nothing about any lease.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=tamp.v1.RefusalCode" json:"code,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	RetryAfterMs  uint64                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Code         RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=tamp.v1.RefusalCode" json:"code,omitempty"`
+	Reason       string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	RetryAfterMs uint64                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// For CreateTableRequest.dropped_id.
+	DroppedId     uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1050,13 @@ func (x *Refusal) GetRetryAfterMs() uint64 {
 	return 0
 }
 
+func (x *Refusal) GetDroppedId() uint64 {
+	if x != nil {
+		return x.DroppedId
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
@@ -1081,13 +1100,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb5\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd1\x01\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
 	"\x05drops\x18\x03 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x96\x01\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplaces\"\x96\x01\n" +
 	"\x0eReleaseRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12+\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
@@ -1096,11 +1116,13 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"q\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x90\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs*\x82\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1d\n" +
+	"\n" +
+	"dropped_id\x18\x04 \x01(\x04R\tdroppedId*\x82\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +

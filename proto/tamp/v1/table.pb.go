@@ -262,12 +262,14 @@ type Table struct {
 	Jobs           uint64 `protobuf:"varint,11,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	MergingPaused  bool   `protobuf:"varint,12,opt,name=merging_paused,json=mergingPaused,proto3" json:"merging_paused,omitempty"`
 	DeletingPaused bool   `protobuf:"varint,13,opt,name=deleting_paused,json=deletingPaused,proto3" json:"deleting_paused,omitempty"`
-	// Rises each time the policy or the pauses are set.
+	// Rises each time the table is altered.
 	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
 	// An import has more to add, so ingests are refused.
 	Importing bool `protobuf:"varint,20,opt,name=importing,proto3" json:"importing,omitempty"`
 	// Imported objects that the table no longer needs. They stay until an operator releases them.
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
+	// Unset if the table keeps every window.
+	Retention     *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,130 @@ func (x *Table) GetUnneededFiles() uint64 {
 	return 0
 }
 
+func (x *Table) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// How long a table keeps its windows, which it reads as Unix seconds.
+type Retention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 turns retention off.
+	Seconds uint64 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// Windows below this are dropped, and writes to them are invalid. Whoever sets retention gives the
+	// first cutoff: the time now, less seconds. The shard's leader then moves it on.
+	Cutoff        int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Retention) GetSeconds() uint64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Retention) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+// Some of a table's cells. Each field that is set narrows them. The range includes both ends.
+type Cells struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     *string                `protobuf:"bytes,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	MinWindow     *int64                 `protobuf:"varint,2,opt,name=min_window,json=minWindow,proto3,oneof" json:"min_window,omitempty"`
+	MaxWindow     *int64                 `protobuf:"varint,3,opt,name=max_window,json=maxWindow,proto3,oneof" json:"max_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cells) Reset() {
+	*x = Cells{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cells) ProtoMessage() {}
+
+func (x *Cells) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cells.ProtoReflect.Descriptor instead.
+func (*Cells) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Cells) GetPartition() string {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return ""
+}
+
+func (x *Cells) GetMinWindow() int64 {
+	if x != nil && x.MinWindow != nil {
+		return *x.MinWindow
+	}
+	return 0
+}
+
+func (x *Cells) GetMaxWindow() int64 {
+	if x != nil && x.MaxWindow != nil {
+		return *x.MaxWindow
+	}
+	return 0
+}
+
 // An immutable object in the store.
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +560,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +572,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +585,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *File) GetPath() string {
@@ -528,7 +654,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +666,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +679,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Run) GetPartition() string {
@@ -605,7 +731,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xd9\x03\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\x8b\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -624,7 +750,21 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12\x1c\n" +
 	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
-	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\"\xb2\x01\n" +
+	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x120\n" +
+	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\"=\n" +
+	"\tRetention\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
+	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\"\x9e\x01\n" +
+	"\x05Cells\x12!\n" +
+	"\tpartition\x18\x01 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"min_window\x18\x02 \x01(\x03H\x01R\tminWindow\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"max_window\x18\x03 \x01(\x03H\x02R\tmaxWindow\x88\x01\x01B\f\n" +
+	"\n" +
+	"_partitionB\r\n" +
+	"\v_min_windowB\r\n" +
+	"\v_max_window\"\xb2\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -656,25 +796,28 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(MergeRule)(0),    // 0: tamp.v1.MergeRule
 	(*Policy)(nil),    // 1: tamp.v1.Policy
 	(*TableSpec)(nil), // 2: tamp.v1.TableSpec
 	(*Table)(nil),     // 3: tamp.v1.Table
-	(*File)(nil),      // 4: tamp.v1.File
-	(*Run)(nil),       // 5: tamp.v1.Run
+	(*Retention)(nil), // 4: tamp.v1.Retention
+	(*Cells)(nil),     // 5: tamp.v1.Cells
+	(*File)(nil),      // 6: tamp.v1.File
+	(*Run)(nil),       // 7: tamp.v1.Run
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0, // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
 	1, // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
 	2, // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	4, // 3: tamp.v1.Run.files:type_name -> tamp.v1.File
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	6, // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -683,14 +826,15 @@ func file_proto_tamp_v1_table_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
-	file_proto_tamp_v1_table_proto_msgTypes[3].OneofWrappers = []any{}
+	file_proto_tamp_v1_table_proto_msgTypes[4].OneofWrappers = []any{}
+	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_table_proto_rawDesc), len(file_proto_tamp_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

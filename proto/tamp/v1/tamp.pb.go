@@ -794,8 +794,11 @@ func (x *GetTableResponse) GetSequence() uint64 {
 }
 
 type CreateTableRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *TableSpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *TableSpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The id of the last dropped table of this name, or 0, so that a delayed retry cannot undo a drop.
+	// A wrong one is a conflict, which gives the right one. If it is unset, the node looks it up.
+	DroppedId     *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +840,13 @@ func (x *CreateTableRequest) GetSpec() *TableSpec {
 	return nil
 }
 
+func (x *CreateTableRequest) GetDroppedId() uint64 {
+	if x != nil && x.DroppedId != nil {
+		return *x.DroppedId
+	}
+	return 0
+}
+
 // What is unset or zero stays as it is.
 type AlterTableRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -850,6 +860,13 @@ type AlterTableRequest struct {
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
+	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
+	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
+	Drop   *Cells       `protobuf:"bytes,9,opt,name=drop,proto3" json:"drop,omitempty"`
+	Remove *FileRemoval `protobuf:"bytes,10,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Merges the runs that these cells now have, without waiting for more or similar ones.
+	Merge         *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +950,97 @@ func (x *AlterTableRequest) GetFormatOptions() string {
 	return ""
 }
 
+func (x *AlterTableRequest) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *AlterTableRequest) GetDrop() *Cells {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+func (x *AlterTableRequest) GetRemove() *FileRemoval {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *AlterTableRequest) GetMerge() *Cells {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// Takes one live file, and so its rows, out of a table.
+type FileRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Remove it even if older rows may show again, or if the files that it was merged from still exist.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Only judge the removal. No part of the request is carried out.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRemoval) Reset() {
+	*x = FileRemoval{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRemoval) ProtoMessage() {}
+
+func (x *FileRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRemoval.ProtoReflect.Descriptor instead.
+func (*FileRemoval) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FileRemoval) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileRemoval) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *FileRemoval) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -944,7 +1052,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1064,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1077,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -996,7 +1104,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1116,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1129,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTablesRequest) GetPrefix() string {
@@ -1041,7 +1149,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1161,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1174,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTablesResponse) GetTables() []*Table {
@@ -1092,7 +1200,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1212,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1225,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -1166,7 +1274,7 @@ type JobStatus struct {
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1286,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1299,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobStatus) GetTable() string {
@@ -1261,7 +1369,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1381,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1394,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListJobsResponse) GetJobs() []*JobStatus {
@@ -1313,7 +1421,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1433,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1446,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelJobRequest) GetTable() string {
@@ -1365,7 +1473,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1485,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1498,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateBackupRequest) GetRequest() uint64 {
@@ -1410,7 +1518,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1530,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1543,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetId() string {
@@ -1443,6 +1551,104 @@ func (x *Backup) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+type FindUnknownRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The table, dropped or not, in whose folders they are.
+	TableId uint64 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// At most 10,000.
+	Paths         []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnknownRequest) Reset() {
+	*x = FindUnknownRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnknownRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnknownRequest) ProtoMessage() {}
+
+func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnknownRequest.ProtoReflect.Descriptor instead.
+func (*FindUnknownRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FindUnknownRequest) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *FindUnknownRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type FindUnknownResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnknownResponse) Reset() {
+	*x = FindUnknownResponse{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnknownResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnknownResponse) ProtoMessage() {}
+
+func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnknownResponse.ProtoReflect.Descriptor instead.
+func (*FindUnknownResponse) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FindUnknownResponse) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 type InitRequest struct {
@@ -1456,7 +1662,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1674,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1687,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -1507,7 +1713,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1725,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1738,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -1550,7 +1756,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1768,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1781,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusRequest struct {
@@ -1589,7 +1795,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1807,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1820,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1641,7 +1847,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1859,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1872,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -1738,9 +1944,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\"T\n" +
 	"\x10GetTableResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"<\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"o\n" +
 	"\x12CreateTableRequest\x12&\n" +
-	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\"\xa6\x02\n" +
+	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
+	"\n" +
+	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01B\r\n" +
+	"\v_dropped_id\"\xd0\x03\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -1748,9 +1957,18 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\x04 \x01(\bH\x01R\x0edeletingPaused\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
-	"\x0eformat_options\x18\a \x01(\tR\rformatOptionsB\x11\n" +
+	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x120\n" +
+	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
+	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
+	"\x06remove\x18\n" +
+	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
+	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05mergeB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
-	"\x10_deleting_paused\"8\n" +
+	"\x10_deleting_paused\"P\n" +
+	"\vFileRemoval\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"8\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"+\n" +
@@ -1781,7 +1999,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x13CreateBackupRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\"\x18\n" +
 	"\x06Backup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"I\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"E\n" +
+	"\x12FindUnknownRequest\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"+\n" +
+	"\x13FindUnknownResponse\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"I\n" +
 	"\vInitRequest\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"A\n" +
@@ -1797,7 +2020,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xad\r\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xf7\r\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -1815,7 +2038,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
 	"\bListJobs\x12\x18.tamp.v1.ListJobsRequest\x1a\x19.tamp.v1.ListJobsResponse\x126\n" +
-	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x129\n" +
+	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x12H\n" +
+	"\vFindUnknown\x12\x1b.tamp.v1.FindUnknownRequest\x1a\x1c.tamp.v1.FindUnknownResponse\x129\n" +
 	"\x06Import\x12\x16.tamp.v1.ImportRequest\x1a\x17.tamp.v1.ImportResponse\x12A\n" +
 	"\fListUnneeded\x12\x1c.tamp.v1.ListUnneededRequest\x1a\x11.tamp.v1.Unneeded0\x01\x12B\n" +
 	"\x0fReleaseUnneeded\x12\x1f.tamp.v1.ReleaseUnneededRequest\x1a\x0e.tamp.v1.Table\x12B\n" +
@@ -1843,7 +2067,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -1857,138 +2081,149 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*GetTableResponse)(nil),        // 9: tamp.v1.GetTableResponse
 	(*CreateTableRequest)(nil),      // 10: tamp.v1.CreateTableRequest
 	(*AlterTableRequest)(nil),       // 11: tamp.v1.AlterTableRequest
-	(*DropTableRequest)(nil),        // 12: tamp.v1.DropTableRequest
-	(*ListTablesRequest)(nil),       // 13: tamp.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),      // 14: tamp.v1.ListTablesResponse
-	(*ListJobsRequest)(nil),         // 15: tamp.v1.ListJobsRequest
-	(*JobStatus)(nil),               // 16: tamp.v1.JobStatus
-	(*ListJobsResponse)(nil),        // 17: tamp.v1.ListJobsResponse
-	(*CancelJobRequest)(nil),        // 18: tamp.v1.CancelJobRequest
-	(*CreateBackupRequest)(nil),     // 19: tamp.v1.CreateBackupRequest
-	(*Backup)(nil),                  // 20: tamp.v1.Backup
-	(*InitRequest)(nil),             // 21: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 23: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 24: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 25: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 26: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 27: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 28: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 29: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 30: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 31: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 32: tamp.v1.DeclineRequest
-	(*Lease)(nil),                   // 33: tamp.v1.Lease
-	(*Verdict)(nil),                 // 34: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 35: tamp.v1.Refusal
-	(*Table)(nil),                   // 36: tamp.v1.Table
-	(*Run)(nil),                     // 37: tamp.v1.Run
-	(*TableSpec)(nil),               // 38: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 39: tamp.v1.Policy
-	(*Job)(nil),                     // 40: tamp.v1.Job
-	(*Genesis)(nil),                 // 41: tamp.v1.Genesis
-	(*Settings)(nil),                // 42: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 43: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 44: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 45: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 46: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 47: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 48: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 49: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 50: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 51: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 52: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 53: tamp.v1.Credential
-	(*CredentialList)(nil),          // 54: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 55: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 56: tamp.v1.ClusterStatus
+	(*FileRemoval)(nil),             // 12: tamp.v1.FileRemoval
+	(*DropTableRequest)(nil),        // 13: tamp.v1.DropTableRequest
+	(*ListTablesRequest)(nil),       // 14: tamp.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),      // 15: tamp.v1.ListTablesResponse
+	(*ListJobsRequest)(nil),         // 16: tamp.v1.ListJobsRequest
+	(*JobStatus)(nil),               // 17: tamp.v1.JobStatus
+	(*ListJobsResponse)(nil),        // 18: tamp.v1.ListJobsResponse
+	(*CancelJobRequest)(nil),        // 19: tamp.v1.CancelJobRequest
+	(*CreateBackupRequest)(nil),     // 20: tamp.v1.CreateBackupRequest
+	(*Backup)(nil),                  // 21: tamp.v1.Backup
+	(*FindUnknownRequest)(nil),      // 22: tamp.v1.FindUnknownRequest
+	(*FindUnknownResponse)(nil),     // 23: tamp.v1.FindUnknownResponse
+	(*InitRequest)(nil),             // 24: tamp.v1.InitRequest
+	(*ConfigureRequest)(nil),        // 25: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 26: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 27: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 28: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 29: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 30: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 31: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 32: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 33: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 34: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 35: tamp.v1.DeclineRequest
+	(*Lease)(nil),                   // 36: tamp.v1.Lease
+	(*Verdict)(nil),                 // 37: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 38: tamp.v1.Refusal
+	(*Table)(nil),                   // 39: tamp.v1.Table
+	(*Run)(nil),                     // 40: tamp.v1.Run
+	(*TableSpec)(nil),               // 41: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 42: tamp.v1.Policy
+	(*Retention)(nil),               // 43: tamp.v1.Retention
+	(*Cells)(nil),                   // 44: tamp.v1.Cells
+	(*Job)(nil),                     // 45: tamp.v1.Job
+	(*Genesis)(nil),                 // 46: tamp.v1.Genesis
+	(*Settings)(nil),                // 47: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 48: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 49: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 50: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 51: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 52: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 53: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 54: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 55: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 56: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 57: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 58: tamp.v1.Credential
+	(*CredentialList)(nil),          // 59: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 60: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 61: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	26, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	27, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	28, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	29, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	30, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	31, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	32, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	33, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	34, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	35, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	36, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	37, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	29, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	30, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	31, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	32, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	33, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	34, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	35, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	36, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	37, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	38, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	39, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	40, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	36, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	38, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	39, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	36, // 18: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	40, // 19: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 20: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	16, // 21: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	41, // 22: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	42, // 23: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 24: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	26, // 25: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	27, // 26: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	28, // 27: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	29, // 28: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	30, // 29: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	31, // 30: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 31: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 32: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 33: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 34: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	12, // 35: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	13, // 36: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	15, // 37: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	18, // 38: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	43, // 39: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	44, // 40: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	45, // 41: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	46, // 42: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	47, // 43: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	48, // 44: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	49, // 45: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	19, // 46: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	21, // 47: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	22, // 48: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	23, // 49: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	24, // 50: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	25, // 51: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 52: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	33, // 53: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	33, // 54: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	33, // 55: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	34, // 56: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	34, // 57: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	34, // 58: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 59: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 60: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	36, // 61: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	36, // 62: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	36, // 63: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	14, // 64: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	17, // 65: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	36, // 66: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	50, // 67: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	51, // 68: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	36, // 69: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	52, // 70: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	53, // 71: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	53, // 72: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	54, // 73: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	20, // 74: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	55, // 75: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	42, // 76: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	55, // 77: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	55, // 78: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	56, // 79: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	52, // [52:80] is the sub-list for method output_type
-	24, // [24:52] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	39, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	41, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	42, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	43, // 18: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	44, // 19: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	12, // 20: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	44, // 21: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	39, // 22: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	45, // 23: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 24: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	17, // 25: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	46, // 26: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	47, // 27: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 28: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	29, // 29: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	30, // 30: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	31, // 31: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	32, // 32: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	33, // 33: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	34, // 34: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 35: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 36: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 37: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 38: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	13, // 39: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	14, // 40: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	16, // 41: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	19, // 42: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	22, // 43: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	48, // 44: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	49, // 45: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	50, // 46: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	51, // 47: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	52, // 48: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	53, // 49: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	54, // 50: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	20, // 51: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 52: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	25, // 53: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	26, // 54: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	27, // 55: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	28, // 56: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 57: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	36, // 58: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	36, // 59: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	36, // 60: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	37, // 61: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	37, // 62: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	37, // 63: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 64: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 65: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	39, // 66: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	39, // 67: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	39, // 68: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	15, // 69: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	18, // 70: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	39, // 71: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	23, // 72: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	55, // 73: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	56, // 74: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	39, // 75: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	57, // 76: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	58, // 77: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	58, // 78: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	59, // 79: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	21, // 80: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	60, // 81: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	47, // 82: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	60, // 83: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	60, // 84: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	61, // 85: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	57, // [57:86] is the sub-list for method output_type
+	28, // [28:57] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2011,6 +2246,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		(*Call_Decline)(nil),
 	}
 	file_proto_tamp_v1_tamp_proto_msgTypes[4].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2018,7 +2254,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

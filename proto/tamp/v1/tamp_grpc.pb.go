@@ -34,6 +34,7 @@ const (
 	Tamp_ListTables_FullMethodName       = "/tamp.v1.Tamp/ListTables"
 	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
 	Tamp_CancelJob_FullMethodName        = "/tamp.v1.Tamp/CancelJob"
+	Tamp_FindUnknown_FullMethodName      = "/tamp.v1.Tamp/FindUnknown"
 	Tamp_Import_FullMethodName           = "/tamp.v1.Tamp/Import"
 	Tamp_ListUnneeded_FullMethodName     = "/tamp.v1.Tamp/ListUnneeded"
 	Tamp_ReleaseUnneeded_FullMethodName  = "/tamp.v1.Tamp/ReleaseUnneeded"
@@ -77,6 +78,8 @@ type TampClient interface {
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Table, error)
+	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
+	FindUnknown(ctx context.Context, in *FindUnknownRequest, opts ...grpc.CallOption) (*FindUnknownResponse, error)
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
 	ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error)
 	ReleaseUnneeded(ctx context.Context, in *ReleaseUnneededRequest, opts ...grpc.CallOption) (*Table, error)
@@ -276,6 +279,16 @@ func (c *tampClient) CancelJob(ctx context.Context, in *CancelJobRequest, opts .
 	return out, nil
 }
 
+func (c *tampClient) FindUnknown(ctx context.Context, in *FindUnknownRequest, opts ...grpc.CallOption) (*FindUnknownResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindUnknownResponse)
+	err := c.cc.Invoke(ctx, Tamp_FindUnknown_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportResponse)
@@ -443,6 +456,8 @@ type TampServer interface {
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	// Ends a job and frees its inputs, quarantined ones too.
 	CancelJob(context.Context, *CancelJobRequest) (*Table, error)
+	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
+	FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error)
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
 	ListUnneeded(*ListUnneededRequest, grpc.ServerStreamingServer[Unneeded]) error
 	ReleaseUnneeded(context.Context, *ReleaseUnneededRequest) (*Table, error)
@@ -515,6 +530,9 @@ func (UnimplementedTampServer) ListJobs(context.Context, *ListJobsRequest) (*Lis
 }
 func (UnimplementedTampServer) CancelJob(context.Context, *CancelJobRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelJob not implemented")
+}
+func (UnimplementedTampServer) FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindUnknown not implemented")
 }
 func (UnimplementedTampServer) Import(context.Context, *ImportRequest) (*ImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Import not implemented")
@@ -821,6 +839,24 @@ func _Tamp_CancelJob_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_FindUnknown_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindUnknownRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).FindUnknown(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_FindUnknown_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).FindUnknown(ctx, req.(*FindUnknownRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Import_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportRequest)
 	if err := dec(in); err != nil {
@@ -1102,6 +1138,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelJob",
 			Handler:    _Tamp_CancelJob_Handler,
+		},
+		{
+			MethodName: "FindUnknown",
+			Handler:    _Tamp_FindUnknown_Handler,
 		},
 		{
 			MethodName: "Import",

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
+	maxForcedMerges = 64
+	// A thousand years.
+	maxRetentionSeconds = 1000 * 366 * 24 * 3600
+)
+
+func removesRows(req *tampv1.AlterTableRequest) bool {
+	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil
+}
+
+func checkAlter(req *tampv1.AlterTableRequest) error {
+	if removesRows(req) && req.GetId() == 0 {
+		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
+	}
+	if r := req.GetRetention(); r.GetSeconds() == 0 && r.GetCutoff() != 0 {
+		return errors.New("the retention has a cutoff and no length")
+	}
+	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
+		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
+		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
+		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
+		checkCells(req.GetDrop()), checkCells(req.GetMerge()))
+}
+
+func checkCells(cells *tampv1.Cells) error {
+	if cells == nil {
+		return nil
+	}
+	if minWindow, maxWindow := windowsOf(cells); minWindow > maxWindow {
+		return fmt.Errorf("the min window, %d, is above the max window, %d", minWindow, maxWindow)
+	}
+	return checkText("a partition", cells.GetPartition(), maxLabelBytes)
+}
+
+// alterTable carries out all of a request or none.
+func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
+	t := c.byName[req.GetTable()]
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	encoded, _ := req.MarshalVT() // It came out of an entry.
+	fingerprint := xxhash.Sum64(encoded)
+	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
+	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
+	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
+		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused
+		if asAsked && (fingerprint == t.lastAlter || (!removesRows(req) && req.GetMerge() == nil)) {
+			return &wire.Outcome{Table: t.Info()}
+		}
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
+	}
+	// Only this part can be refused, so it comes first.
+	if req.GetRemove() != nil {
+		if answer := c.removeFile(t, req.GetRemove()); answer != nil {
+			return answer
+		}
+	}
+	if req.GetDrop() != nil {
+		c.dropCells(t, req.GetDrop())
+	}
+	if req.GetRetention() != nil {
+		c.retain(t, req.GetRetention())
+	}
+	c.touch(t)
+	t.revision++
+	t.spec, t.lastAlter = spec, fingerprint
+	if req.GetPolicy() != nil {
+		size, pairs := t.measure()
+		c.setSize(t, size, pairs)
+	}
+	if cells := req.GetMerge(); cells != nil {
+		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
+		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
+	}
+	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
+	if req.GetPolicy() != nil || req.MergingPaused != nil || req.GetMerge() != nil {
+		c.tableChanged(t)
+	}
+	return &wire.Outcome{Table: t.Info()}
+}
+
+// Forced reports whether an operator has asked for the run at a place to be merged without waiting.
+// A job's run takes its oldest input's place, so the request holds until one run is left.
+func (t *tableState) Forced(at Place) bool {
+	for _, f := range t.forced {
+		if at.Position <= f.GetThrough() && at.in(f.GetCells()) {
+			return true
+		}
+	}
+	return false
+}

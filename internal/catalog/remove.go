@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A drop takes out this much at a time, which bounds its scratch space and each garbage record.
+	dropStepBytes = 32 << 10
+	// A refusal names this many paths.
+	namedPaths = 10
+)
+
+// Retention returns how long the table keeps its windows, or nil.
+func (t *tableState) Retention() *tampv1.Retention { return t.retention }
+
+func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
+	c.touch(t)
+	if t.retention = r; r.GetSeconds() == 0 {
+		t.retention = nil
+	} else if r.GetCutoff() > math.MinInt64 {
+		c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+	}
+}
+
+// expired says why some runs may not be added to the table, or "".
+func (t *tableState) expired(runs []*tampv1.Run) string {
+	if t.retention == nil {
+		return ""
+	}
+	for _, run := range runs {
+		if cutoff := t.retention.GetCutoff(); run.GetWindow() < cutoff {
+			return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
+				run.GetWindow(), cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
+		}
+	}
+	return ""
+}
+
+// dropCells empties whole cells, so no row that they hid can show again.
+func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
+	for _, j := range jobsOf(t) {
+		if j.spans[0].in(cells) {
+			c.cancel(j)
+		}
+	}
+	var s Span
+	var packed []byte
+	flush := func() {
+		if len(packed) > 0 {
+			c.discard(t, string(packed), Place{}, origin{})
+			c.replaceRuns(t, s, nil)
+			packed = packed[:0]
+		}
+	}
+	t.Image().runsIn(cells, func(run *Run) bool {
+		if run.Cell != s.Cell || len(packed) >= dropStepBytes {
+			flush()
+		}
+		if len(packed) == 0 {
+			s = run.Span()
+		}
+		s.Last, packed = run.Position, append(packed, run.record...)
+		return true
+	})
+	flush()
+}
+
+// removeFile returns nil if the file is gone, and otherwise the answer.
+func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
+	var run Run
+	for r := range t.Runs {
+		if t.holds(r, req.GetPath()) {
+			run = *r
+			break
+		}
+	}
+	if run.record == "" {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
+	}
+	files := Unpack(run.record, t.root, t.table)[0].GetFiles()
+	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
+	if hazards := t.hazardsOfRemoving(&run, files[i]); len(hazards) > 0 && !req.GetForce() {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
+			req.GetPath(), strings.Join(hazards, "; and because "))
+	}
+	if req.GetDryRun() {
+		return &wire.Outcome{Table: t.Info()}
+	}
+	for _, j := range jobsOf(t) {
+		if slices.Contains(j.Positions(), run.Position) {
+			c.cancel(j)
+		}
+	}
+	from := run.origin()
+	prefixLen := len(t.path(from, ""))
+	c.discard(t, string(appendRun(nil, run.Place, from, files[i:i+1], prefixLen)), Place{}, origin{})
+	var rest []byte
+	if files = slices.Delete(files, i, i+1); len(files) > 0 {
+		rest = appendRun(nil, run.Place, from, files, prefixLen)
+	}
+	c.replaceRuns(t, run.Span(), rest)
+	return nil
+}
+
+// hazardsOfRemoving names what a file's removal may cost beyond its own rows.
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File) (hazards []string) {
+	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
+		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
+		for older := range t.runs.from(Place{Cell: run.Cell}) {
+			if older.Place == run.Place {
+				break
+			}
+			for file := range older.files() {
+				if overlaps(file) {
+					hidden++
+				}
+			}
+		}
+		if hidden > 0 {
+			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
+		}
+	}
+	for body := range t.garbage.bodies {
+		if g := parseGarbage(body); g.output == run.Place && g.from == run.origin() {
+			var inputs []string
+			for from, name := range g.files {
+				inputs = append(inputs, t.path(from, name))
+			}
+			hazards = append(hazards, fmt.Sprintf("the %d files that it was merged from are not yet deleted, and would be, though they may be the last copy of its rows (they start with %q)",
+				len(inputs), inputs[:min(len(inputs), namedPaths)]))
+		}
+	}
+	return hazards
+}
+
+// commitReplacement puts an ingest's run in the place of a quarantined one. It is judged as a merge of
+// that run which drops nothing, so a writer can mend a table this way but not take rows from it.
+func (c *Catalog) commitReplacement(l *lease, req *tampv1.CommitRequest, from origin, prefixLen int) *wire.Outcome {
+	t := l.table
+	if len(req.GetRuns()) != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
+		return invalid("a replacement is one run, with no producer and no drops")
+	}
+	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.GetReplaces()) != 0 })
+	if i < 0 {
+		return invalid("%q is in no quarantined run of this table", req.GetReplaces())
+	}
+	j, files := t.jobList[i], req.GetRuns()[0].GetFiles()
+	if fault := checkConservation(j, sumInputs(j.inputs), files, nil); fault != nil {
+		return fault
+	}
+	c.cancel(j)
+	at := j.spans[0].first()
+	c.discard(t, j.inputs, at, from)
+	c.replaceRuns(t, j.spans[0], appendRun(nil, at, from, files, prefixLen))
+	return nil
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Enough calls at once to share log entries.
+const parallelAlters = 256
+
+// tableChoice picks tables by name, by prefix or all.
+type tableChoice struct {
+	Tables []string `arg:"" optional:"" help:"The tables' names."`
+	Prefix string   `placeholder:"TEXT" commandLineOnly:"" help:"Every table whose name starts with this."`
+	All    bool     `commandLineOnly:"" help:"Every table."`
+}
+
+func (c tableChoice) check() error {
+	if named := len(c.Tables) > 0; named == (c.Prefix != "" || c.All) || (c.All && c.Prefix != "") {
+		return usagef("name some tables, or give --prefix, or give --all")
+	}
+	return nil
+}
+
+func (c tableChoice) find(ctx context.Context, conn *connection) (tables []*tampv1.Table, err error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	if len(c.Tables) == 0 {
+		if tables, err = conn.ListTables(ctx, c.Prefix); err == nil && len(tables) == 0 && c.Prefix != "" {
+			err = fmt.Errorf(`no table's name starts with %q; see "tamp table list"`, c.Prefix)
+		}
+		return tables, err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(c.Tables))) {
+		table, err := conn.GetTable(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		tables = append(tables, table)
+	}
+	return tables, nil
+}
+
+type switchFlags struct {
+	tableChoice
+	Merging  bool `commandLineOnly:"" help:"The granting of jobs. This is the default."`
+	Deleting bool `commandLineOnly:"" help:"The deleting of files that have left the table. Add --merging for both."`
+	connectFlags
+}
+
+type (
+	pauseCmd  struct{ switchFlags }
+	resumeCmd struct{ switchFlags }
+)
+
+func (*pauseCmd) Help() string {
+	return "Running jobs may still commit, and a round of deletes that has begun may still finish."
+}
+
+func (c *pauseCmd) Run(ctx context.Context, out *console) error  { return c.set(ctx, out, true) }
+func (c *resumeCmd) Run(ctx context.Context, out *console) error { return c.set(ctx, out, false) }
+
+func (c *switchFlags) set(ctx context.Context, out *console, paused bool) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	what, merging, deleting := "Merging and deleting are", &paused, &paused
+	if !c.Deleting {
+		what, deleting = "Merging is", nil
+	} else if !c.Merging {
+		what, merging = "Deleting is", nil
+	}
+	return c.stream(ctx, func(conn *connection) error {
+		tables, err := c.find(ctx, conn)
+		if err != nil {
+			return err
+		}
+		var done, notDeleting atomic.Int64
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelAlters)
+		for _, t := range tables {
+			group.Go(func() error {
+				t, err := setSwitches(ctx, conn, t, merging, deleting)
+				if t != nil {
+					done.Add(1)
+				}
+				if t.GetDeletingPaused() {
+					notDeleting.Add(1)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return fmt.Errorf("%s of %s are done, and repeating this is safe: %w", count(done.Load()), plural(len(tables), "table"), err)
+		}
+		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), plural(done.Load(), "table"))
+		if n := notDeleting.Load(); n > 0 && !paused {
+			fmt.Fprintf(out.stderr, "tamp: note: deleting is still paused for %s. Add --deleting to resume that.\n", plural(n, "table"))
+		}
+		return nil
+	})
+}
+
+func switchWord(paused bool) string {
+	if paused {
+		return "paused"
+	}
+	return "on"
+}
+
+// setSwitches returns nil for a table that is gone. Retention raises revisions as it goes, so a conflict is
+// tried again, unless it was the switches that somebody changed.
+func setSwitches(ctx context.Context, conn *connection, t *tampv1.Table, merging, deleting *bool) (*tampv1.Table, error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	for {
+		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Spec.Name, Id: t.Id, Revision: t.Revision, MergingPaused: merging, DeletingPaused: deleting})
+		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+			return nil, nil
+		}
+		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return after, err
+		}
+		now, _ := conn.GetTable(ctx, t.Spec.Name) // If this fails, the conflict stands.
+		if now.GetId() != t.Id || now.Revision == t.Revision || now.MergingPaused != t.MergingPaused || now.DeletingPaused != t.DeletingPaused {
+			return nil, err
+		}
+		t = now
+	}
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/verify"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+func fileIn(run *tampv1.Run, path string) *tampv1.File {
+	if i := slices.IndexFunc(run.Files, func(f *tampv1.File) bool { return f.Path == path }); i >= 0 {
+		return run.Files[i]
+	}
+	return nil
+}
+
+// findFile returns the table, and the run that holds a live file.
+func findFile(ctx context.Context, conn *connection, table, path string) (*tampv1.Table, *tampv1.Run, error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, run := range listing.Runs {
+		if fileIn(run, path) != nil {
+			return listing.Table, run, nil
+		}
+	}
+	return nil, nil, fmt.Errorf(`nothing was changed: table %q has no live file %q. See "tamp files"`, table, path)
+}
+
+type tableRemoveFileCmd struct {
+	tableArg
+	Path  string `arg:"" help:"The file's path, from \"tamp jobs\" or \"tamp verify\"."`
+	Force bool   `commandLineOnly:"" help:"Even if older values may show again, or the files that it was merged from still exist."`
+	removalFlags
+	connectFlags
+}
+
+func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, run, err := findFile(ctx, conn, c.Table, c.Path)
+		if err != nil {
+			return err
+		}
+		f := fileIn(run, c.Path)
+		what := fmt.Sprintf("%s with keys %q to %q, from partition %q and window %d", plural(f.Rows, "row"), f.MinKey, f.MaxKey, run.Partition, run.Window)
+		request := alterationOf(table)
+		request.Remove = &tampv1.FileRemoval{Path: c.Path, Force: c.Force, DryRun: !c.Yes}
+		if _, err := conn.AlterTable(ctx, request); err != nil {
+			return err
+		}
+		if ok, err := c.confirm(out, what, 1); !ok {
+			return err
+		}
+		fmt.Fprintf(out.stdout, "Removed %s.\n", printable(what))
+		return nil
+	})
+}
+
+type tableReplaceFileCmd struct {
+	tableArg
+	Pairs []string `arg:"" name:"path-and-copy" help:"A bad file's path, then a local file with the same rows. Repeat both for each bad file of the run."`
+	connectFlags
+}
+
+func (*tableReplaceFileCmd) Help() string {
+	return "The quarantined run is written afresh, from the copies and its other files, and takes the old one's place. No row is lost."
+}
+
+func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
+	if len(c.Pairs)%2 != 0 {
+		return usagef("give the file's path in the store, and then its sound copy on this machine")
+	}
+	return c.stream(ctx, func(conn *connection) error {
+		table, run, err := findFile(ctx, conn, c.Table, c.Pairs[0])
+		if err != nil {
+			return err
+		}
+		copies := map[string]string{}
+		for pair := range slices.Chunk(c.Pairs, 2) {
+			if copies[pair[0]] = pair[1]; fileIn(run, pair[0]) == nil {
+				return fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", pair[0], c.Pairs[0])
+			}
+		}
+		store, err := openStore(conn.node)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		beginCtx, cancel := conn.bound(ctx)
+		defer cancel()
+		ingest, err := conn.BeginIngest(beginCtx, c.Table)
+		if err != nil {
+			return err
+		}
+		defer ingest.Close()
+		task, files := worker.NewTask(ingest.Lease.Lease, store, ingest), make([]*tampv1.File, len(run.Files))
+		for i, old := range run.Files {
+			if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err == nil {
+				err = checkCopy(ctx, store, table.Spec, old, files[i])
+			}
+			if err != nil {
+				return fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
+			}
+		}
+		commitCtx, cancel := conn.bound(ctx)
+		defer cancel()
+		version, err := ingest.Replace(commitCtx, c.Pairs[0], files...)
+		if err == nil {
+			fmt.Fprintf(out.stdout, "Replaced the run of %s, at version %d.\n", plural(len(files), "file"), version)
+		}
+		return err
+	})
+}
+
+var plainExtension = regexp.MustCompile(`^\.[A-Za-z0-9]{1,16}$`)
+
+// rewrite stores a local file, or else the old object, under a new name. It is declared as the old one was.
+func rewrite(ctx context.Context, task *worker.Task, number int, old *tampv1.File, local string) (*tampv1.File, error) {
+	open := func() (io.ReadCloser, error) { return os.Open(local) }
+	if local == "" {
+		open = func() (io.ReadCloser, error) { return task.Open(ctx, old) }
+	}
+	source, err := open()
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	output := task.Create(fmt.Sprint(number) + plainExtension.FindString(path.Ext(old.Path)))
+	defer output.Close()
+	if _, err := io.Copy(output, source); err != nil {
+		return nil, err
+	}
+	stored, err := output.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file := proto.CloneOf(old)
+	file.Path, file.Bytes = stored.Path, stored.Bytes
+	return file, nil
+}
+
+// checkCopy has only the size to go by in a format that is not built in.
+func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
+	if f, notBuiltIn := formatOf(spec); notBuiltIn == nil {
+		err := verify.Contents(ctx, store, f, spec, file)
+		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
+			return bad.Err
+		}
+		return err
+	}
+	if file.Bytes != old.Bytes {
+		return fmt.Errorf("it has %d bytes, not %d, and its format is not built in, so its rows cannot be checked", file.Bytes, old.Bytes)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/verify"
+)
+
+type verifyCmd struct {
+	Tables   []string `arg:"" optional:"" help:"Only these tables, and the folders that their files are in."`
+	Contents bool     `help:"Also read every file of a built-in format, and check its rows."`
+	connectFlags
+	jsonFlag
+}
+
+func (*verifyCmd) Help() string {
+	return "It changes nothing, and may run while the cluster works. It fails if a file is missing or damaged; unknown objects are only named."
+}
+
+func (c *verifyCmd) Run(ctx context.Context, out *console) error {
+	return c.stream(ctx, func(conn *connection) error {
+		store, err := openStore(conn.node)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		names, whole := c.Tables, len(c.Tables) == 0
+		if whole {
+			tables, err := tableChoice{All: true}.find(ctx, conn)
+			if err != nil {
+				return err
+			}
+			for _, t := range tables {
+				names = append(names, t.Spec.Name)
+			}
+		}
+		found := map[string]int{}
+		var printErr error
+		config := verify.Config{Client: conn.Client, Store: store, Root: conn.node.Settings.GetRoot(), Timeout: c.Timeout, Found: func(f verify.Finding) {
+			if found[f.Kind]++; printErr == nil {
+				printErr = c.print(out, f)
+			}
+		}}
+		if c.Contents {
+			config.Formats = formats
+		}
+		totals, err := verify.Run(ctx, config, names, whole)
+		if err = errors.Join(err, printErr); err != nil {
+			return fmt.Errorf("the check is incomplete: %w", err)
+		}
+		summary := out.stdout
+		if c.JSON {
+			summary = out.stderr
+		}
+		fmt.Fprintf(summary, "Checked the sizes of %s (%v) in %s, and the contents of %s: %s missing, %s damaged, %s unknown.\n",
+			plural(totals.Files, "file"), byteSize(totals.Bytes), plural(totals.Tables, "table"), count(totals.Read),
+			count(found[verify.Missing]), count(found[verify.Damaged]), count(found[verify.Unknown]))
+		if found[verify.Missing]+found[verify.Damaged] > 0 {
+			return errors.New(`some files cannot be read. Put sound copies back at their paths, or see "tamp table replace-file" and "tamp table remove-file"`)
+		}
+		return nil
+	})
+}
+
+func (c *verifyCmd) print(out *console, f verify.Finding) error {
+	if c.JSON {
+		return printJSON(out.stdout, f)
+	}
+	if f.Table != "" {
+		f.Detail = "table " + f.Table + ": " + f.Detail
+	}
+	_, err := fmt.Fprintf(out.stdout, "%s  %s  %s\n", f.Kind, printable(f.Path), printable(f.Detail))
+	return err
+}
