@@ -17,6 +17,10 @@ const (
 	frameBytes = 512 << 10
 	// This many calls are worth a frame, whoever else may be about to ask.
 	fullFrameCalls = 128
+	// A node stops reading a session that has twice this much unanswered. The rest is room for renewals, which
+	// would otherwise wait behind the results of the very leases that they are to keep.
+	maxOwedCalls = 8 << 10
+	maxOwedBytes = 8 << 20
 	// maxDeclined is how many polls one decline names.
 	maxDeclined = 10_000
 
@@ -55,6 +59,8 @@ type call struct {
 type sending struct {
 	call *call
 	wire *tampv1.Call
+	// owedBytes is 0 for a poll or a renewal, which do not count as owed.
+	owedBytes int
 }
 
 // A session keeps calls until they are answered, over as many streams as that takes.
@@ -74,9 +80,12 @@ type session struct {
 	stream  *stream // Nil between streams.
 	lastID  uint64
 	queue   []*call
-	sent    map[uint64]sending
-	resting map[*call]time.Time // Throttled calls, and when each may go again.
-	trouble error               // Why the last stream ended, until a node serves again.
+	// renewals go ahead of the queue, which waits while the node owes too many answers.
+	renewals []*call
+	owed     struct{ calls, bytes int }
+	sent     map[uint64]sending
+	resting  map[*call]time.Time // Throttled calls, and when each may go again.
+	trouble  error               // Why the last stream ended, until a node serves again.
 }
 
 func newSession(c *Client) *session {
@@ -107,7 +116,13 @@ func (s *session) ask(calls ...*call) {
 }
 
 func (s *session) push(calls ...*call) {
-	s.queue = append(s.queue, calls...)
+	for _, c := range calls {
+		if c.request.GetRenew() != nil {
+			s.renewals = append(s.renewals, c)
+		} else {
+			s.queue = append(s.queue, c)
+		}
+	}
 	if s.waking.Load() == 0 || len(s.queue) >= fullFrameCalls {
 		s.signal()
 	}
@@ -173,12 +188,16 @@ func (s *session) take(st *stream) (frame []sending) {
 		s.mu.Unlock()
 		return nil
 	}
-	frame = make([]sending, 0, len(s.queue))
-	wires := make([]tampv1.Call, len(s.queue))
-	taken, bytes := 0, 0
-	for ; taken < len(s.queue) && bytes < frameBytes; taken++ {
-		c := s.queue[taken]
-		if c.over {
+	most := min(len(s.renewals)+len(s.queue), maxOwedCalls)
+	frame = make([]sending, 0, most)
+	wires, emptied := make([]tampv1.Call, most), s.queue[:0]
+	for bytes := 0; len(frame) < most && bytes < frameBytes && s.hasNext(); {
+		from := &s.queue
+		if len(s.renewals) > 0 {
+			from = &s.renewals
+		}
+		c := (*from)[0]
+		if (*from)[0], *from = nil, (*from)[1:]; c.over {
 			continue
 		}
 		size := c.request.SizeVT()
@@ -193,12 +212,20 @@ func (s *session) take(st *stream) (frame []sending) {
 		}
 		s.lastID++
 		c.id, c.waited = s.lastID, 0
-		wire := &wires[taken]
-		wire.Id, wire.Request = c.id, c.request.GetRequest()
-		s.sent[c.id] = sending{c, wire}
-		frame = append(frame, sending{c, wire})
+		sent := sending{call: c, wire: &wires[len(frame)]}
+		sent.wire.Id, sent.wire.Request = c.id, c.request.GetRequest()
+		if c.request.GetPoll() == nil && c.request.GetRenew() == nil {
+			sent.owedBytes = size + 1
+			s.owed.calls++
+			s.owed.bytes += sent.owedBytes
+		}
+		s.sent[c.id] = sent
+		frame = append(frame, sent)
 	}
-	if s.queue = slices.Delete(s.queue, 0, taken); len(s.queue) > 0 {
+	if len(s.queue) == 0 {
+		s.queue = emptied
+	}
+	if s.hasNext() {
 		s.signal()
 	}
 	s.mu.Unlock()
@@ -209,6 +236,25 @@ func (s *session) take(st *stream) (frame []sending) {
 		}})
 	}
 	return frame
+}
+
+func (s *session) hasNext() bool { return len(s.renewals) > 0 || len(s.queue) > 0 && !s.owedTooMuch() }
+
+func (s *session) owedTooMuch() bool {
+	return s.owed.calls >= maxOwedCalls || s.owed.bytes >= maxOwedBytes
+}
+
+// forget removes a copy that was sent.
+func (s *session) forget(id uint64, sent sending) {
+	delete(s.sent, id)
+	if sent.owedBytes == 0 {
+		return
+	}
+	if s.owedTooMuch() {
+		s.signal()
+	}
+	s.owed.calls--
+	s.owed.bytes -= sent.owedBytes
 }
 
 // An arrival is an answer and what to do about it.
@@ -227,7 +273,7 @@ func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival
 	}
 	for _, answer := range answers {
 		sent, known := s.sent[answer.GetId()]
-		delete(s.sent, answer.GetId())
+		s.forget(answer.GetId(), sent)
 		final := known && !sent.call.over && !s.retry(sent.call, answer)
 		if final {
 			sent.call.over = true
@@ -283,7 +329,7 @@ func (s *session) age(st *stream) {
 		case c.over:
 			// Kept for a while, so that an observer sees what became of it.
 			if c.waited > 2*maxResendAfter {
-				delete(s.sent, id)
+				s.forget(id, sent)
 			}
 		case c.id != id || c.waited <= c.allowance():
 		case c.request.GetPoll() != nil:
@@ -324,7 +370,11 @@ func (s *session) requeue(st *stream, ids []uint64) {
 		}
 		c.id = 0
 		c.resends++
-		again = append(again, c)
+		if c.request.GetRenew() != nil {
+			s.renewals = append(s.renewals, c)
+		} else {
+			again = append(again, c)
+		}
 	}
 	for chunk := range slices.Chunk(polls, maxDeclined) {
 		declines = append(declines, declineCall(st.nonce, chunk, ignore))
@@ -354,8 +404,10 @@ func (s *session) detach(st *stream, why error) {
 	}
 	s.requeue(st, ids)
 	clear(s.sent)
+	s.owed.calls, s.owed.bytes = 0, 0
 	// Calls that were given up must not pile up while no node takes the queue.
-	s.queue = slices.DeleteFunc(s.queue, func(c *call) bool { return c.over })
+	over := func(c *call) bool { return c.over }
+	s.queue, s.renewals = slices.DeleteFunc(s.queue, over), slices.DeleteFunc(s.renewals, over)
 }
 
 func (s *session) setTrouble(err error) {
@@ -383,7 +435,7 @@ func (s *session) close() {
 // answerAll ends every call that is waiting.
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
-	all := s.queue
+	all := slices.Concat(s.renewals, s.queue)
 	for _, sent := range s.sent {
 		all = append(all, sent.call)
 	}
@@ -397,8 +449,9 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 			open = append(open, c)
 		}
 	}
-	s.queue = nil
+	s.queue, s.renewals = nil, nil
 	clear(s.sent)
+	s.owed.calls, s.owed.bytes = 0, 0
 	clear(s.resting)
 	s.mu.Unlock()
 	finish(open, answer)

@@ -139,6 +139,23 @@ func TestManyUnansweredCallsAreNotAllResentAtOnce(t *testing.T) {
 	})
 }
 
+func TestARenewalPassesResultsThatTheNodeHasNoRoomFor(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		const room = 8 << 10
+		ignore := func(*tampv1.Call, *tampv1.Answer) {}
+		c.Send(ignore, slices.Repeat([]*tampv1.Call{{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{}}}}, room+1)...)
+		first, _ := cluster.Within(time.Second)
+		if len(first.Calls) != room {
+			t.Fatalf("%d results were sent, want %d", len(first.Calls), room)
+		}
+		c.Send(ignore, &tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{}}})
+		cluster.Expect("renew")
+		first.Calls = first.Calls[:1]
+		first.Answer(scripted.Verdict(committed))
+		cluster.Expect("commit")
+	})
+}
+
 func TestUnansweredResultIsResentEverMoreSlowlyAndAnyCopyCounts(t *testing.T) {
 	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		commit := startCommit(t.Context(), c)
