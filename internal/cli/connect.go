@@ -105,6 +105,9 @@ func trouble(err error) string {
 	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, syscall.ECONNREFUSED.Error()) {
 		return "nothing is listening at " + address
 	}
+	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, "server preface") {
+		return address + " does not answer plain gRPC"
+	}
 	return text
 }
 

@@ -2,6 +2,7 @@
 package servertest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrystone/tamp/internal/codec"
-	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -30,12 +30,19 @@ type Node struct {
 // StartNode runs a node that is in no cluster.
 func StartNode(t testing.TB) *Node {
 	t.Helper()
+	n := Run(t, server.Config{})
+	n.TampClient = Dial(t, n.Address)
+	return n
+}
+
+// Run runs a node that has no client. What the config leaves out is temporary, silent or a free port.
+func Run(t testing.TB, cfg server.Config) *Node {
+	t.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
 	listening, ended := make(chan net.Addr, 1), make(chan error, 1)
-	cfg := server.Config{
-		Node:   node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
-		Listen: "127.0.0.1:0", Listening: func(addr net.Addr) { listening <- addr },
-	}
+	cfg.Node.DataDir, cfg.Node.MarkerDir = cmp.Or(cfg.Node.DataDir, t.TempDir()), cmp.Or(cfg.Node.MarkerDir, t.TempDir())
+	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.New(slog.DiscardHandler))
+	cfg.Listen, cfg.Listening = cmp.Or(cfg.Listen, "127.0.0.1:0"), func(addr net.Addr) { listening <- addr }
 	go func() { ended <- server.Run(ctx, cfg) }()
 	n := &Node{Stop: sync.OnceFunc(func() {
 		cancel()
@@ -50,7 +57,6 @@ func StartNode(t testing.TB) *Node {
 		n.Address = addr.String()
 	}
 	t.Cleanup(n.Stop)
-	n.TampClient = Dial(t, n.Address)
 	return n
 }
 

@@ -1,0 +1,151 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/secret"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// cluster is a Source that can be cut off. Each secret is its credential's name.
+type cluster struct {
+	mu          sync.Mutex
+	list, local *tampv1.CredentialList
+	cutOff      bool
+	reads       int
+}
+
+func (c *cluster) ListCredentials(context.Context, *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reads++; c.cutOff {
+		return nil, errors.New("no leader")
+	}
+	return c.list, nil
+}
+
+func (c *cluster) LocalCredentials(context.Context) *tampv1.CredentialList { return c.local }
+
+func (c *cluster) set(cutOff bool, list *tampv1.CredentialList) (reads int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cutOff, c.list = cutOff, list
+	return c.reads
+}
+
+func listOf(stamp uint64, revoked bool) *tampv1.CredentialList {
+	return &tampv1.CredentialList{Stamp: stamp, Credentials: []*tampv1.Credential{
+		{Name: "a", Role: tampv1.Role_ROLE_ADMIN, Digest: secret.Digest("a"), Revoked: revoked},
+	}}
+}
+
+// withKeyring gives the test a function that makes a request, expects a result and leaves the request open.
+func withKeyring(t *testing.T, c *cluster, test func(t *testing.T, enter func(string, rule, error) context.Context)) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeyring(&Secrets{root: digest(secret.Digest("root"))}, c, slog.New(slog.DiscardHandler))
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { k.Run(ctx) })
+		defer running.Wait()
+		defer stop()
+		synctest.Wait()
+		test(t, func(text string, r rule, want error) context.Context {
+			t.Helper()
+			ctx, leave, err := k.admit(t.Context(), []string{"Bearer " + text}, r)
+			if !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", text, err, want)
+			}
+			if err == nil {
+				t.Cleanup(leave)
+			}
+			return ctx
+		})
+	})
+}
+
+func TestChecksCostNoReadAndStrangersShareOne(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		var strangers sync.WaitGroup
+		for range 1000 {
+			enter("a", admins, nil)
+			strangers.Go(func() { enter("b", admins, errUnknownSecret) })
+		}
+		strangers.Wait()
+		if reads := c.set(false, c.list); reads != 2 {
+			t.Errorf("made %d reads, want the first and one more", reads)
+		}
+	})
+}
+
+func TestANodeThatIsCutOffStopsTrustingItsList(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		session, status, root := enter("a", admins, nil), enter("a", inOutage, nil), enter("root", admins, nil)
+		c.set(true, nil)
+		time.Sleep(maxListAge - time.Second)
+		enter("a", admins, nil)
+		// It may be new, so its holder must try elsewhere, not give up.
+		enter("b", admins, errUnconfirmed)
+
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if !errors.Is(context.Cause(session), errUnconfirmed) || status.Err() != nil {
+			t.Errorf("the session: %v; the status: %v", context.Cause(session), status.Err())
+		}
+		enter("a", admins, errUnconfirmed)
+		enter("a", inOutage, nil)
+		enter("root", admins, nil)
+
+		c.set(false, listOf(1, false))
+		session = enter("a", admins, nil)
+		c.set(false, listOf(2, true))
+		time.Sleep(refreshEvery + minRefreshGap)
+		if !errors.Is(context.Cause(session), errRevoked) || !errors.Is(context.Cause(status), errRevoked) || root.Err() != nil {
+			t.Errorf("after the revocation: %v; %v; %v", context.Cause(session), context.Cause(status), root.Err())
+		}
+		enter("a", inOutage, errRevoked)
+	})
+}
+
+func TestAnOldReplicaShowsStatusButRevivesNoCredential(t *testing.T) {
+	c := &cluster{cutOff: true, local: listOf(1, false)}
+	withKeyring(t, c, func(_ *testing.T, enter func(string, rule, error) context.Context) {
+		enter("a", inOutage, nil)
+		enter("a", admins, errUnconfirmed)
+		c.set(false, listOf(2, true))
+		enter("a", admins, errRevoked)
+		c.set(true, nil)
+		time.Sleep(2 * maxListAge)
+		enter("a", inOutage, errRevoked)
+	})
+}
+
+func TestACredentialThatIsLostFromHistoryEnds(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		session := enter("a", admins, nil)
+		c.set(false, &tampv1.CredentialList{})
+		time.Sleep(refreshEvery + minRefreshGap)
+		if enter("a", admins, errUnknownSecret); session.Err() == nil {
+			t.Error("its session goes on")
+		}
+	})
+}
+
+func TestWhatHasNoRuleIsForAdmins(t *testing.T) {
+	for role := range tampv1.Role_ROLE_ADMIN + 1 {
+		caller := Caller{Role: role}
+		for _, refusal := range []*tampv1.Refusal{caller.refusal(methodRules["/new"]), caller.refusal(pageRules["/new"]), caller.Refusal(&tampv1.Call{})} {
+			if (refusal == nil) != (role == tampv1.Role_ROLE_ADMIN) {
+				t.Errorf("%v: %v", role, refusal)
+			}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package server_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Who may make each call, besides admins. A session's calls go by their field names.
+var mayCall = map[string]string{
+	"Session": "reader writer worker", "Status": "reader writer worker",
+	"BeginIngest": "writer", "begin_ingest": "writer",
+	"Pin": "reader writer", "pin": "reader writer",
+	"Poll": "worker", "poll": "worker", "decline": "worker",
+	"Renew": "reader writer worker", "renew": "reader writer worker",
+	"Release": "reader writer worker", "release": "reader writer worker",
+	"Commit": "writer worker", "commit": "writer worker",
+	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
+	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
+	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
+	"Init": "", "Configure": "", "Override": "",
+}
+
+var mayBrowse = map[string]string{
+	"/debug/pprof/":     "",
+	"/debug/pprof/heap": "",
+	// Paths that nobody has given a role, or that only look like the gateway's.
+	"/no/such/page":           "",
+	"/v1%2Fstatus":            "",
+	"/v1/../debug/pprof/heap": "",
+}
+
+const (
+	admitted  = "admitted"
+	forbidden = "forbidden"
+	unknown   = "not logged in"
+)
+
+var (
+	holders   = []string{"reader", "writer", "worker", "admin", "root"}
+	outsiders = []string{"nobody", "stranger", "revoked"}
+)
+
+// walk tries one thing as each of the callers.
+func walk(t *testing.T, rules map[string]string, what string, callers []string, try func(name string) string) {
+	t.Helper()
+	roles, stated := rules[what]
+	if !stated {
+		t.Errorf("%s has no stated role: give it one in internal/access/roles.go, in docs/security.md and in this test", what)
+		return
+	}
+	for _, name := range callers {
+		want := forbidden
+		if slices.Contains(outsiders, name) {
+			want = unknown
+		} else if slices.Contains(strings.Fields(roles+" admin root"), name) {
+			want = admitted
+		}
+		if got := try(name); got != want {
+			t.Errorf("%s as %s: %s, want %s", what, name, got, want)
+		}
+	}
+}
+
+// fate counts any other result as admitted: the requests are empty, so most are then refused as bad.
+func fate(isForbidden, isUnknown bool) string {
+	switch {
+	case isForbidden:
+		return forbidden
+	case isUnknown:
+		return unknown
+	}
+	return admitted
+}
+
+func TestEveryCallWithEveryRole(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	s.create("revoked", tampv1.Role_ROLE_ADMIN)
+	check(t, s.root.RevokeCredential(t.Context(), "revoked"))
+	conn, everyone := s.dial(0, withTLS(s.tls)), slices.Concat(holders, outsiders)
+	// An unknown secret makes the node read the list, revocation included.
+	if _, err := tampv1.NewTampClient(conn).Status(s.as("stranger"), &tampv1.StatusRequest{}); status.Code(err) != codes.Unauthenticated {
+		t.Fatal(err)
+	}
+
+	service := tampv1.File_proto_tamp_v1_tamp_proto.Services().Get(0)
+	for i := range service.Methods().Len() {
+		method := string(service.Methods().Get(i).Name())
+		walk(t, mayCall, method, everyone, func(name string) string {
+			stream, err := conn.NewStream(s.as(name), &grpc.StreamDesc{ServerStreams: true}, "/"+string(service.FullName())+"/"+method)
+			check(t, err)
+			_ = stream.SendMsg(&emptypb.Empty{}) // A failed send shows its cause in the receive.
+			code := status.Code(stream.RecvMsg(&emptypb.Empty{}))
+			return fate(code == codes.PermissionDenied, code == codes.Unauthenticated)
+		})
+	}
+
+	// The Go client has no way to use TLS without a credential, so "nobody" is left out.
+	kinds := (&tampv1.Call{}).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
+	for i := range kinds.Len() {
+		walk(t, mayCall, string(kinds.Get(i).Name()), slices.Concat(holders, outsiders[1:]), func(name string) string {
+			call := &tampv1.Call{}
+			call.ProtoReflect().Mutable(kinds.Get(i))
+			answer, err := s.client(name, s.addresses...).Do(s.as("nobody"), call)
+			check(t, err)
+			denied := answer.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_DENIED
+			byRole := strings.Contains(answer.GetRefusal().GetReason(), "has the role")
+			return fate(denied && byRole, denied)
+		})
+	}
+
+	overHTTP := func(method, path string) func(string) string {
+		return func(name string) string {
+			code, challenge := s.browse(name, method, path)
+			return fate(code == http.StatusForbidden, code == http.StatusUnauthorized && strings.HasPrefix(challenge, "Basic "))
+		}
+	}
+	var openAPI struct {
+		Paths map[string]map[string]struct{ OperationID string }
+	}
+	text, err := os.ReadFile("../../docs/api.swagger.json")
+	check(t, err)
+	check(t, json.Unmarshal(text, &openAPI))
+	if len(openAPI.Paths) == 0 {
+		t.Fatal("found no routes")
+	}
+	parameter := regexp.MustCompile(`\{[^}]*\}`)
+	for path, operations := range openAPI.Paths {
+		for method, operation := range operations {
+			walk(t, mayCall, operation.OperationID, everyone, overHTTP(strings.ToUpper(method), parameter.ReplaceAllString(path, "7")))
+		}
+	}
+	for path := range mayBrowse {
+		walk(t, mayBrowse, path, everyone, overHTTP(http.MethodGet, path))
+	}
+	for _, path := range []string{"/healthz", "/readyz"} {
+		if code, _ := s.browse("nobody", http.MethodGet, path); code != http.StatusOK {
+			t.Errorf("%s without a credential: %d", path, code)
+		}
+	}
+	// A browser adds a password that it remembers to another page's requests too.
+	if code, _ := s.browse("admin", http.MethodPost, "/v1/tables/t/pins", "Origin", "https://page.example"); code != http.StatusForbidden {
+		t.Errorf("from another origin: %d", code)
+	}
+}
