@@ -30,10 +30,13 @@ var mayCall = map[string]string{
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
+	"Overview": "reader writer",
+	"Import":   "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"Init": "", "Configure": "", "Override": "",
 }
 
 var mayBrowse = map[string]string{
+	"/metrics":          "reader writer",
 	"/debug/pprof/":     "",
 	"/debug/pprof/heap": "",
 	// Paths that nobody has given a role, or that only look like the gateway's.
