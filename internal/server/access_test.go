@@ -32,6 +32,7 @@ var mayCall = map[string]string{
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
 	"Overview": "reader writer",
 	"Import":   "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
+	"CreateBackup": "",
 	"Init": "", "Configure": "", "Override": "",
 }
 
