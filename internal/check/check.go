@@ -76,6 +76,7 @@ type Checker struct {
 	inventories []inventory
 	faults      []fault
 	idle        []idlePoll
+	imports     []*lease
 	// overridden is when an override was first asked for.
 	overridden time.Duration
 	scratch    []byte
@@ -109,6 +110,7 @@ func (c *Checker) Finish() *Report {
 	for _, l := range c.leaseOrder {
 		c.resolve(l)
 	}
+	c.resolveImports()
 	for _, l := range c.leaseOrder {
 		c.checkVerdicts(l)
 		c.checkReservation(l)

@@ -510,9 +510,14 @@ type Admin struct {
 	//	*Admin_Alter
 	//	*Admin_Drop
 	//	*Admin_Cancel
+	//	*Admin_Import
+	//	*Admin_Release
+	//	*Admin_Submit
 	Request isAdmin_Request `protobuf_oneof:"request"`
 	// Set if the call succeeded.
-	Table         *v1.Table `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	Table *v1.Table `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	// From an import's answer.
+	Present       []bool `protobuf:"varint,23,rep,packed,name=present,proto3" json:"present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,9 +595,43 @@ func (x *Admin) GetCancel() *v1.CancelJobRequest {
 	return nil
 }
 
+func (x *Admin) GetImport() *v1.ImportRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Admin_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
+func (x *Admin) GetRelease() *v1.Unneeded {
+	if x != nil {
+		if x, ok := x.Request.(*Admin_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Admin) GetSubmit() *v1.SubmitJobRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Admin_Submit); ok {
+			return x.Submit
+		}
+	}
+	return nil
+}
+
 func (x *Admin) GetTable() *v1.Table {
 	if x != nil {
 		return x.Table
+	}
+	return nil
+}
+
+func (x *Admin) GetPresent() []bool {
+	if x != nil {
+		return x.Present
 	}
 	return nil
 }
@@ -617,6 +656,20 @@ type Admin_Cancel struct {
 	Cancel *v1.CancelJobRequest `protobuf:"bytes,4,opt,name=cancel,proto3,oneof"`
 }
 
+type Admin_Import struct {
+	// Two imports either have the same runs or share none.
+	Import *v1.ImportRequest `protobuf:"bytes,20,opt,name=import,proto3,oneof"`
+}
+
+type Admin_Release struct {
+	// What ListUnneeded gave, and is now released.
+	Release *v1.Unneeded `protobuf:"bytes,21,opt,name=release,proto3,oneof"`
+}
+
+type Admin_Submit struct {
+	Submit *v1.SubmitJobRequest `protobuf:"bytes,22,opt,name=submit,proto3,oneof"`
+}
+
 func (*Admin_Create) isAdmin_Request() {}
 
 func (*Admin_Alter) isAdmin_Request() {}
@@ -624,6 +677,12 @@ func (*Admin_Alter) isAdmin_Request() {}
 func (*Admin_Drop) isAdmin_Request() {}
 
 func (*Admin_Cancel) isAdmin_Request() {}
+
+func (*Admin_Import) isAdmin_Request() {}
+
+func (*Admin_Release) isAdmin_Request() {}
+
+func (*Admin_Submit) isAdmin_Request() {}
 
 // A request to the object store.
 type Object struct {
@@ -877,7 +936,7 @@ var File_internal_check_history_proto protoreflect.FileDescriptor
 const file_internal_check_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/check/history.proto\x12\n" +
-	"tamp.check\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x18proto/tamp/v1/tamp.proto\"\xa9\x03\n" +
+	"tamp.check\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x18proto/tamp/v1/tamp.proto\"\xa9\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x17\n" +
 	"\asent_ns\x18\x02 \x01(\x03R\x06sentNs\x12\x1f\n" +
@@ -902,13 +961,17 @@ const file_internal_check_history_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
 	"\ascanned\x18\x06 \x01(\bR\ascannedB\t\n" +
-	"\arequest\"\x89\x02\n" +
+	"\arequest\"\xb9\x03\n" +
 	"\x05Admin\x125\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.tamp.v1.CreateTableRequestH\x00R\x06create\x122\n" +
 	"\x05alter\x18\x02 \x01(\v2\x1a.tamp.v1.AlterTableRequestH\x00R\x05alter\x12/\n" +
 	"\x04drop\x18\x03 \x01(\v2\x19.tamp.v1.DropTableRequestH\x00R\x04drop\x123\n" +
-	"\x06cancel\x18\x04 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\x06cancel\x12$\n" +
-	"\x05table\x18\x05 \x01(\v2\x0e.tamp.v1.TableR\x05tableB\t\n" +
+	"\x06cancel\x18\x04 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\x06cancel\x120\n" +
+	"\x06import\x18\x14 \x01(\v2\x16.tamp.v1.ImportRequestH\x00R\x06import\x12-\n" +
+	"\arelease\x18\x15 \x01(\v2\x11.tamp.v1.UnneededH\x00R\arelease\x123\n" +
+	"\x06submit\x18\x16 \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\x06submit\x12$\n" +
+	"\x05table\x18\x05 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
+	"\apresent\x18\x17 \x03(\bR\apresentB\t\n" +
 	"\arequest\"m\n" +
 	"\x06Object\x12*\n" +
 	"\x06access\x18\x01 \x01(\x0e2\x12.tamp.check.AccessR\x06access\x12\x12\n" +
@@ -978,6 +1041,9 @@ var file_internal_check_history_proto_goTypes = []any{
 	(*v1.AlterTableRequest)(nil),  // 18: tamp.v1.AlterTableRequest
 	(*v1.DropTableRequest)(nil),   // 19: tamp.v1.DropTableRequest
 	(*v1.CancelJobRequest)(nil),   // 20: tamp.v1.CancelJobRequest
+	(*v1.ImportRequest)(nil),      // 21: tamp.v1.ImportRequest
+	(*v1.Unneeded)(nil),           // 22: tamp.v1.Unneeded
+	(*v1.SubmitJobRequest)(nil),   // 23: tamp.v1.SubmitJobRequest
 }
 var file_internal_check_history_proto_depIdxs = []int32{
 	10, // 0: tamp.check.Event.settings:type_name -> tamp.v1.Settings
@@ -997,15 +1063,18 @@ var file_internal_check_history_proto_depIdxs = []int32{
 	18, // 14: tamp.check.Admin.alter:type_name -> tamp.v1.AlterTableRequest
 	19, // 15: tamp.check.Admin.drop:type_name -> tamp.v1.DropTableRequest
 	20, // 16: tamp.check.Admin.cancel:type_name -> tamp.v1.CancelJobRequest
-	15, // 17: tamp.check.Admin.table:type_name -> tamp.v1.Table
-	0,  // 18: tamp.check.Object.access:type_name -> tamp.check.Access
-	7,  // 19: tamp.check.Object.rows:type_name -> tamp.check.Row
-	1,  // 20: tamp.check.Fault.effect:type_name -> tamp.check.Effect
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 17: tamp.check.Admin.import:type_name -> tamp.v1.ImportRequest
+	22, // 18: tamp.check.Admin.release:type_name -> tamp.v1.Unneeded
+	23, // 19: tamp.check.Admin.submit:type_name -> tamp.v1.SubmitJobRequest
+	15, // 20: tamp.check.Admin.table:type_name -> tamp.v1.Table
+	0,  // 21: tamp.check.Object.access:type_name -> tamp.check.Access
+	7,  // 22: tamp.check.Object.rows:type_name -> tamp.check.Row
+	1,  // 23: tamp.check.Fault.effect:type_name -> tamp.check.Effect
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_check_history_proto_init() }
@@ -1031,6 +1100,9 @@ func file_internal_check_history_proto_init() {
 		(*Admin_Alter)(nil),
 		(*Admin_Drop)(nil),
 		(*Admin_Cancel)(nil),
+		(*Admin_Import)(nil),
+		(*Admin_Release)(nil),
+		(*Admin_Submit)(nil),
 	}
 	file_internal_check_history_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -211,6 +211,10 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 		if e.GetTable() != nil && at.received < t.dropped.received {
 			t.dropped = at
 		}
+	case *Admin_Import:
+		c.addImport(at, request.Import, e)
+	case *Admin_Release:
+		c.addRelease(at, request.Release)
 	case *Admin_Cancel:
 		cancels := c.name(request.Cancel.GetTable()).cancels
 		if first, ok := cancels[request.Cancel.GetJob()]; !ok || at.sent < first {

@@ -11,6 +11,9 @@ type object struct {
 	contents *objectRows
 	// run is the one that may have committed the object.
 	run *run
+	// importer is set if Tamp did not name the object, and released once an operator may have let it go.
+	importer *lease
+	released *stamp
 }
 
 type objectRows struct {
@@ -99,6 +102,13 @@ func (c *Checker) checkStore() {
 
 func (c *Checker) checkRemoval(r removal) {
 	l, made := c.issuer(r.object.path), r.object.run
+	if released := r.object.released; r.object.importer != nil {
+		if l = r.object.importer; released == nil || r.at < released.sent || !l.certain && !l.applied {
+			c.violate(11, "imported object deleted", by(r.stamp), "%s was deleted at %v, and no operator had released it", r.object.path, r.at)
+			return
+		}
+		c.verified("deletes of released objects")
+	}
 	if l == nil {
 		c.violate(11, "foreign object deleted", by(r.stamp), "%s is under no lease's prefix", r.object.path)
 		return
@@ -144,7 +154,7 @@ func (c *Checker) checkInventory(inv inventory) {
 			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
 		}
 	}
-	for _, l := range c.leaseOrder {
+	for _, l := range slices.Concat(c.leaseOrder, c.imports) {
 		if !l.certain || l.kind == pin {
 			continue
 		}

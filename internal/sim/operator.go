@@ -35,7 +35,7 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 			o.ask(record, cmd, done)
 			return
 		}
-		answered := &check.Admin{Request: record.GetRequest(), Table: outcome.GetTable()}
+		answered := &check.Admin{Request: record.GetRequest(), Table: outcome.GetTable(), Present: outcome.GetPresent()}
 		o.record(&check.Event{Client: o.name, SentNs: int64(sent), ReceivedNs: int64(o.now), What: &check.Event_Admin{Admin: answered}})
 		done(outcome)
 	})
@@ -48,7 +48,11 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 			o.fail("creating a table: %v", outcome)
 		}
 		o.ids[spec.GetName()] = outcome.GetTable().GetId()
-		o.weather.operating--
+		if o.plan.idleOperator || o.oneIn(2) {
+			o.weather.operating--
+		} else {
+			o.importInto(spec)
+		}
 	})
 }
 
@@ -62,7 +66,7 @@ func (o *operator) rest() {
 			o.resume(o.pausedByOverride())
 		case o.misbehaves():
 			o.weather.operating++
-			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace)(spec)
+			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace, o.planJobs, o.releaseUnneeded)(spec)
 		}
 		o.rest()
 	})

@@ -127,6 +127,9 @@ func (w *world) leftovers() []string {
 		if wanted[path] || slices.Contains(w.store.foreign, path) {
 			return true
 		}
+		if w.store.imported[path] != 0 {
+			return !w.store.released[path]
+		}
 		name, _ := catalog.ParsePath(root, path)
 		old := name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
 		if old {

@@ -26,6 +26,9 @@ type store struct {
 	sole map[string]bool
 	// foreign are objects that Tamp did not name.
 	foreign []string
+	// imported holds the table of each object that was offered for import, and released those that may go.
+	imported map[string]uint64
+	released map[string]bool
 }
 
 type object struct {
@@ -39,6 +42,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 func (w *world) startStore() {
 	s := &w.store
 	s.objects, s.lost, s.sole = map[string]*object{}, map[string]*object{}, map[string]bool{}
+	s.imported, s.released = map[string]uint64{}, map[string]bool{}
 	// The first table of the first shard has this id.
 	const table = catalog.MaxShards
 	own := w.plan.genesis.GetIncarnation()
@@ -80,7 +84,7 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 }
 
 func (w *world) remove(path string) {
-	if name, _ := catalog.ParsePath(root, path); w.store.sole[path] && !w.dropped[name.Table] {
+	if name, _ := catalog.ParsePath(root, path); w.store.sole[path] && !w.dropped[name.Table] && !w.dropped[w.store.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
