@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func oldRun(n int) *tampv1.Run {
+	return &tampv1.Run{Position: uint64(n + 1), Files: []*tampv1.File{{Path: fmt.Sprint("old/", n), Bytes: 1, Rows: 1, Blob: make([]byte, 20)}}}
+}
+
+func applyOne(c *Catalog, cmd *wire.Command) *wire.Outcome {
+	if err := Check(cmd); err != nil {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+	}
+	return c.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+}
+
+// withImported returns a catalog whose table t has so many imported runs, and an engine's planner.
+func withImported(runs int, run func(int) *tampv1.Run) *Catalog {
+	c := New(0, 1, nil)
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{OwnPlanner: new(true)}}
+	id := applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()
+	for n := 0; n < runs; {
+		req := &tampv1.ImportRequest{Table: "t", Id: id}
+		for ; n < runs && len(req.Runs) < 100; n++ {
+			req.Runs = append(req.Runs, run(n))
+		}
+		applyOne(c, &wire.Command{Op: &wire.Command_Import{Import: req}})
+	}
+	return c
+}
+
+func submit(c *Catalog, inputs ...*tampv1.Run) *wire.Outcome {
+	return applyOne(c, &wire.Command{Op: &wire.Command_SubmitJob{SubmitJob: &tampv1.SubmitJobRequest{Table: "t", Inputs: inputs}}})
+}
+
+func TestSubmittedJobsAreBounded(t *testing.T) {
+	c := withImported(maxTableJobs+1, oldRun)
+	for n := range maxTableJobs {
+		if outcome := submit(c, oldRun(n)); outcome.GetJob() == 0 {
+			t.Fatal(outcome)
+		}
+	}
+	c = reloaded(t, c)
+	if outcome := submit(c, oldRun(maxTableJobs)); outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+		t.Errorf("one job too many gets %v", outcome)
+	}
+	if outcome := submit(c, oldRun(0)); outcome.GetJob() != 1 {
+		t.Errorf("a retry at the limit gets %v", outcome)
+	}
+}
+
+func TestAMalformedJobIsRefused(t *testing.T) {
+	large := func(n int) *tampv1.Run {
+		run := oldRun(n)
+		for k := range 3 {
+			key := []byte{byte(k)}
+			run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint("old/", n, "-", k), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key, Blob: make([]byte, maxBlobBytes)})
+		}
+		return run
+	}
+	c := withImported(maxFanIn+1, large)
+	var all []*tampv1.Run
+	for n := range maxFanIn + 1 {
+		all = append(all, oldRun(n))
+	}
+	elsewhere := oldRun(1)
+	elsewhere.Window = 1
+	for want, inputs := range map[string][]*tampv1.Run{
+		"no inputs": nil, "do not rise": {all[1], all[0]}, "more than one cell": {all[0], elsewhere}, "lacks": {{Position: 1}},
+		"number of inputs": all, "metadata": all[:maxFanIn],
+	} {
+		if outcome := submit(c, inputs...); !strings.Contains(outcome.GetRefusal().GetReason(), want) {
+			t.Errorf("got %v, want %q", outcome, want)
+		}
+	}
+}
+
+func BenchmarkImport(b *testing.B) {
+	c := withImported(b.N, oldRun)
+	b.StopTimer()
+	heap := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc)
+	}
+	before := heap()
+	c.ledger = ledger{}
+	b.ReportMetric((before-heap())/float64(b.N), "ledger-B/path")
+	runtime.KeepAlive(c)
+}
+
+func BenchmarkSubmitAndCancel(b *testing.B) {
+	for _, runs := range []int{100, 1_000_000} {
+		b.Run(fmt.Sprint(runs, " runs"), func(b *testing.B) {
+			c := withImported(runs, oldRun)
+			inputs := make([]*tampv1.Run, defaultFanIn)
+			for n := 0; b.Loop(); n += 7919 {
+				for i := range inputs {
+					inputs[i] = oldRun(n%(runs-defaultFanIn) + i)
+				}
+				c.cancel(c.waiting[submit(c, inputs...).GetJob()])
+			}
+		})
+	}
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/server/servertest"
+)
+
+type importRig struct {
+	*testing.T
+	address string
+}
+
+func (r importRig) run(stdin string, args ...string) (string, error) {
+	var out strings.Builder
+	err := Run(r.Context(), append(args, "--cluster", r.address), strings.NewReader(stdin), &out, io.Discard)
+	return out.String(), err
+}
+
+// expect takes a failure's message as the output.
+func (r importRig) expect(want, stdin string, args ...string) {
+	r.Helper()
+	if out, err := r.run(stdin, args...); !strings.Contains(fmt.Sprint(out, err), want) {
+		r.Fatalf("%v gives %q and %v, want %q", args, out, err, want)
+	}
+}
+
+func manifestOf(table string, first, end int) string {
+	text := fmt.Appendf(nil, `{"spec":{"name":%q,"format":"f"}}`+"\n", table)
+	for n := first; n < end; n++ {
+		text = fmt.Appendf(text, `{"table":%q,"files":[{"path":"old/%d","bytes":"1","rows":"1","min_key_text":"a","max_key_text":"b"}]}`+"\n", table, n)
+	}
+	return string(text)
+}
+
+// Each node has one shard, so most calls are relayed.
+func TestAPathIsImportedOnceAcrossShardsAndDrops(t *testing.T) {
+	nodes := servertest.Start(t, 3, 3, 1, nil)
+	const tables = 8
+	for i := range tables {
+		r, name := importRig{t, nodes[i%len(nodes)].Address}, fmt.Sprint("t", i)
+		r.expect("Would import 1 file", manifestOf(name, i, i+1), "import", "--dry-run", "-")
+		r.expect("there is no table", "", "table", "show", name)
+		r.expect("Imported 1 file", manifestOf(name, i, i+1), "import", "-")
+		r.expect("Imported 0 files", manifestOf(name, i, i+1), "import", "-")
+	}
+	for i := range tables {
+		r, name := importRig{t, nodes[i%len(nodes)].Address}, fmt.Sprint("t", i)
+		r.expect("dropped", "", "table", "drop", "--yes", name)
+		for other := range tables {
+			r.expect("was already imported", manifestOf(name, other, other+1), "import", "-")
+		}
+		r.expect("there is no table", "", "table", "show", name)
+	}
+}
+
+// interrupter cancels a command when it first reports imported files.
+type interrupter struct{ cancel func() }
+
+func (i interrupter) Write(p []byte) (int, error) {
+	if strings.Contains(string(p), "imported") {
+		i.cancel()
+	}
+	return len(p), nil
+}
+
+func TestAnInterruptedImportGoesOnWhereItStopped(t *testing.T) {
+	const files = 3 * importBatchFiles
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	text := manifestOf("t", 0, files)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(text), io.Discard, interrupter{cancel})
+	if err == nil || !strings.Contains(err.Error(), "Run the same command again") {
+		t.Fatalf("the interrupted import gives %v", err)
+	}
+	r.expect("unfinished", "", "table", "show", "t")
+	r.expect("unfinished", "", "export")
+	r.expect("line 2: the run is new, but the newer one on line 4", manifestOf("t", -1, 0)+text, "import", "-")
+	r.expect("Imported 4,000 files into 1 table; 2,000 had been", text, "import", "-")
+	_, runs, _ := strings.Cut(text, "\n")
+	r.expect(runs+`{"end":true}`, "", "export")
+}
