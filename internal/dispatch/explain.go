@@ -32,15 +32,11 @@ func (d *Dispatcher) Explain(of *catalog.Table) (findings []*tampv1.Finding) {
 	if jobs > troubled {
 		found(tampv1.FindingKind_FINDING_KIND_MERGING, "It is merging. Jobs under way: %d.", jobs-troubled)
 	}
-	if h := t.soonestRest(); h != nil {
-		d.runs = t.Around(h.Span(), pressureRuns(int(policy.GetFanIn())), d.runs)
-		why := "they are too unlike in size to be worth a merge yet"
-		n := len(t.freeAround(d.runs, h.Position))
-		if n < int(policy.GetFanIn()) {
-			why = fmt.Sprintf("a job takes %d", policy.GetFanIn())
-		}
-		found(tampv1.FindingKind_FINDING_KIND_RESTING, "Partition %q, window %d has %d runs in a row, and %s. If no more arrive, they merge in %v.",
-			h.Partition, h.Window, n, why, roundUp(h.wakes-d.now))
+	if text := d.explainRest(t); text != "" {
+		found(tampv1.FindingKind_FINDING_KIND_RESTING, "%s", text)
+	}
+	if policy.GetOwnPlanner() {
+		found(tampv1.FindingKind_FINDING_KIND_OWN_PLANNER, "The table has its own planner, so it merges only the jobs that are submitted.")
 	}
 	if len(findings) == 0 {
 		found(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE,
@@ -64,6 +60,28 @@ func (d *Dispatcher) hasJob(t *table) bool {
 		}
 	}
 	return true
+}
+
+// explainRest describes the runs that will be the next to end their quiet time, or returns "".
+func (d *Dispatcher) explainRest(t *table) string {
+	r, fanIn := t.soonestRest(), int(t.Spec().GetPolicy().GetFanIn())
+	if r == nil {
+		return ""
+	}
+	d.runs = t.Around(r.Span(), pressureRuns(fanIn), d.runs)
+	stretch := t.freeAround(d.runs, r.Position)
+	if len(stretch) < 2 {
+		return ""
+	}
+	if _, n := choose(stretch, fanIn, false); n > 0 {
+		return "" // More runs have come since the hint went to rest.
+	}
+	why := "they are too unlike in size to be worth a merge yet"
+	if len(stretch) < fanIn {
+		why = fmt.Sprintf("a job takes %d", fanIn)
+	}
+	return fmt.Sprintf("Partition %q, window %d has %d runs in a row, and %s. If no more arrive, they merge in %v.",
+		r.Partition, r.Window, len(stretch), why, roundUp(r.wakes-d.now))
 }
 
 // soonestRest compares a bounded number of resting hints. Which ones may differ between calls, but only words depend on it.

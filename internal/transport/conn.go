@@ -6,13 +6,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 )
 
 // sharedConn is dialled on first use, and again after each drop. gRPC would take 10 s or more to
 // notice by itself that a connection has gone silent.
 type sharedConn struct {
-	dial func() (*grpc.ClientConn, error)
+	peer *peer
 
 	mu     sync.Mutex
 	conn   *grpc.ClientConn
@@ -51,7 +52,7 @@ func (s sharedStream) RecvMsg(m any) error { return explainDrop(s.caller, s.Clie
 // explainDrop makes a call that a drop cut off worth retrying. gRPC says that it was cancelled.
 func explainDrop(caller context.Context, err error) error {
 	if status.Code(err) == codes.Canceled && caller.Err() == nil {
-		return status.Error(codes.Unavailable, "the member that holds this shard is unreachable; try again")
+		return status.Error(codes.Unavailable, "the member that was asked is unreachable; try again")
 	}
 	return err
 }
@@ -62,8 +63,13 @@ func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {
 	if s.closed {
 		return nil, status.Error(codes.Unavailable, "this node is shutting down; try another")
 	}
+	// A failed connection would wait out gRPC's backoff, and keep to its address after a move.
+	if s.conn != nil && (s.conn.GetState() == connectivity.TransientFailure || s.conn.Target() != target(s.peer.address())) {
+		_ = s.conn.Close() // It fails only if closed before.
+		s.conn = nil
+	}
 	if s.conn == nil {
-		s.conn, err = s.dial()
+		s.conn, err = s.peer.dial()
 	}
 	return s.conn, err
 }

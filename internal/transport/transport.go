@@ -62,7 +62,7 @@ func New(cfg Config) *Transport {
 			addresses: cfg.Addresses,
 			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		}
-		p.calls.dial = p.dial
+		p.calls.peer = p
 		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
 		// The two lanes fail together, and one report of it is enough.
 		p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
@@ -75,6 +75,8 @@ func New(cfg Config) *Transport {
 
 func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
 
+func target(address string) string { return "passthrough:///" + address }
+
 func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -84,7 +86,7 @@ func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 	}
-	return grpc.NewClient("passthrough:///"+address, append(options, extra...)...)
+	return grpc.NewClient(target(address), append(options, extra...)...)
 }
 
 // ServerOptions are what a gRPC server needs to serve peers well.

@@ -96,6 +96,7 @@ const (
 	FindingKind_FINDING_KIND_RESTING FindingKind = 10
 	// Every run is alone in its cell, or full, or between full ones.
 	FindingKind_FINDING_KIND_NOTHING_TO_MERGE FindingKind = 11
+	FindingKind_FINDING_KIND_OWN_PLANNER      FindingKind = 12
 )
 
 // Enum value maps for FindingKind.
@@ -113,6 +114,7 @@ var (
 		9:  "FINDING_KIND_MERGING",
 		10: "FINDING_KIND_RESTING",
 		11: "FINDING_KIND_NOTHING_TO_MERGE",
+		12: "FINDING_KIND_OWN_PLANNER",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -127,6 +129,7 @@ var (
 		"FINDING_KIND_MERGING":          9,
 		"FINDING_KIND_RESTING":          10,
 		"FINDING_KIND_NOTHING_TO_MERGE": 11,
+		"FINDING_KIND_OWN_PLANNER":      12,
 	}
 )
 
@@ -1862,7 +1865,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1a\n" +
 	"\x16REPLICA_STATE_FOLLOWER\x10\x02\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
-	"\x14REPLICA_STATE_LEADER\x10\x04*\xdf\x02\n" +
+	"\x14REPLICA_STATE_LEADER\x10\x04*\xfd\x02\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -1876,7 +1879,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x14FINDING_KIND_MERGING\x10\t\x12\x18\n" +
 	"\x14FINDING_KIND_RESTING\x10\n" +
 	"\x12!\n" +
-	"\x1dFINDING_KIND_NOTHING_TO_MERGE\x10\vB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x1dFINDING_KIND_NOTHING_TO_MERGE\x10\v\x12\x1c\n" +
+	"\x18FINDING_KIND_OWN_PLANNER\x10\fB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once
