@@ -1,0 +1,66 @@
+# Rules for Prometheus. Scrape each cluster as a job of its own, whose name starts with "tamp".
+# Each alert has a section in docs/runbook.md. Test changes with: promtool test rules rules_test.yml
+groups:
+  - name: tamp
+    rules:
+      # The signal to scale workers on. It is 0 while no job could start, so runs that only wait out
+      # their quiet time keep no worker busy.
+      - record: job:tamp_ready_backlog_runs:sum
+        expr: >
+          sum by (job) (tamp_backlog_runs and on (job, instance, shard) tamp_job_ready)
+          or 0 * sum by (job) (tamp_backlog_runs)
+      - record: job:tamp_worker_slots:utilization
+        expr: sum by (job) (tamp_running_jobs) / clamp_min(sum by (job) (tamp_worker_slots), 1)
+
+      - alert: TampNoLeader
+        expr: max by (job, shard) (tamp_leader) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has no leader.", runbook: "runbook.md#no-leader"}
+
+      - alert: TampNothingCommits
+        expr: >
+          max by (job, shard) (increase(tamp_committed_jobs_total[5m])) == 0
+          and (max by (job, shard) (tamp_job_ready) or max by (job, shard) (tamp_running_jobs) > 0)
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has work, and commits no job.", runbook: "runbook.md#nothing-commits"}
+
+      - alert: TampNodeNotReady
+        expr: up{job=~"tamp.*"} == 0 or tamp_ready == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready.", runbook: "runbook.md#a-member-is-down-or-lags"}
+
+      - alert: TampReplicaLags
+        expr: max by (job, shard) (tamp_lagging_replicas) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A replica of shard {{ $labels.shard }} is down or behind.", runbook: "runbook.md#a-member-is-down-or-lags"}
+
+      - alert: TampJobKeepsFailing
+        expr: max by (job, shard) (tamp_failing_jobs + tamp_quarantined_runs) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A job of shard {{ $labels.shard }} keeps failing.", runbook: "runbook.md#a-job-keeps-failing"}
+
+      - alert: TampBacklogGrows
+        expr: job:tamp_ready_backlog_runs:sum > 10000 and deriv(job:tamp_ready_backlog_runs:sum[10m]) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The backlog is large, and growing.", runbook: "runbook.md#the-backlog-grows"}
+
+      # The oldest garbage is overdue and not getting younger. A pin may do that for an hour, by default.
+      - alert: TampGarbagePilesUp
+        expr: >
+          max by (job, shard) (tamp_garbage_overdue_seconds) > 0
+          unless max by (job, shard) (resets(tamp_garbage_overdue_seconds[10m]) > 0 and tamp_garbage_overdue_seconds < 3600)
+        for: 90m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} is not deleting its garbage.", runbook: "runbook.md#garbage-piles-up"}
+
+      - alert: TampGarbageIsHeld
+        expr: max by (job, shard) (tamp_held_files) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} holds files whose replacements may be lost.", runbook: "runbook.md#garbage-is-held"}

@@ -1,0 +1,50 @@
+rule_files: [rules.yml]
+evaluation_interval: 1m
+tests:
+  - name: a busy cluster and an idle one are quiet
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tamp",instance="n1"}', values: 1x120}
+      - {series: 'tamp_leader{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_leader{job="tamp",instance="n2",shard="0"}', values: 0x120}
+      - {series: 'tamp_committed_jobs_total{job="tamp",instance="n1",shard="0"}', values: 0+60x120}
+      - {series: 'tamp_job_ready{job="tamp",instance="n1",shard="0",format="f"}', values: 1x120}
+      - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
+      - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
+      - {series: 'tamp_committed_jobs_total{job="tamp-idle",instance="n1",shard="0"}', values: 7x120}
+      - {series: 'tamp_running_jobs{job="tamp-idle",instance="n1",shard="0"}', values: 0x120}
+      - {series: 'tamp_backlog_runs{job="tamp-idle",instance="n1",shard="0"}', values: 50000+10x120}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 110m, exp_samples: []}
+      - expr: job:tamp_ready_backlog_runs:sum
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'job:tamp_ready_backlog_runs:sum{job="tamp"}', value: 49900}
+          - {labels: 'job:tamp_ready_backlog_runs:sum{job="tamp-idle"}', value: 0}
+
+  - name: each alert fires, and survives a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tamp",instance="n3"}', values: 0x120}
+      - {series: 'tamp_leader{job="tamp",instance="n1",shard="1"}', values: 0x120}
+      - {series: 'tamp_committed_jobs_total{job="tamp",instance="n1",shard="0"}', values: 7x120}
+      - {series: 'tamp_job_ready{job="tamp",instance="n1",shard="0",format="f"}', values: 1x120}
+      - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000+10x120}
+      - {series: 'tamp_lagging_replicas{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_failing_jobs{job="tamp",instance="n1",shard="0"}', values: 0x120}
+      - {series: 'tamp_quarantined_runs{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
+      - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
+      - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="TampNoLeader"}', value: 1}
+          - {labels: '{alertname="TampNothingCommits"}', value: 1}
+          - {labels: '{alertname="TampNodeNotReady"}', value: 1}
+          - {labels: '{alertname="TampReplicaLags"}', value: 1}
+          - {labels: '{alertname="TampJobKeepsFailing"}', value: 1}
+          - {labels: '{alertname="TampBacklogGrows"}', value: 1}
+          - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
+          - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
