@@ -47,4 +47,4 @@ Each seed turns on about half the kinds of fault, so that one kind is not always
 ## The long run
 
 The first try, at 49fab96, was stopped after seeds 1 to 55,000, since seed 40107 had found the dispatcher's bug. The second, at 04c5676 with the fix, ran
-25,000 seeds (55,001 to 80,000) in 28 CPU-minutes, and none failed. `docs/testing.md` has what they reached.
+55,000 seeds (1 to 10,000 and 55,001 to 100,000) in 60 CPU-minutes, and none failed. `docs/testing.md` has what they reached.
