@@ -16,6 +16,7 @@ from ._errors import BadDataError
 
 _MAX_KEY_BYTES = 4096
 _ROW_GROUP_BYTES = 32 << 20
+_SAMPLE_ROWS = 10_000
 _SIGN = 1 << 63
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 
@@ -47,7 +48,9 @@ class SortedRows:
         if (longest := _longest_key(keys)) > _MAX_KEY_BYTES:
             raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
         names = [str(i) for i in range(len(keys))]
-        self._order = pc.sort_indices(pa.table(keys, names), [(name, "ascending") for name in names])
+        self._order = pc.sort_indices(
+            pa.table([_quick_to_compare(column) for column in keys], names), [(name, "ascending") for name in names]
+        )
         self._keys = keys
         # Arrow cannot reorder views.
         fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
@@ -90,6 +93,16 @@ def _as_stored(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
         return column.cast(pa.large_binary())
     column = column.cast(kind)
     return column.cast(f"int{kind.bit_width}") if pa.types.is_temporal(kind) else column
+
+
+def _quick_to_compare(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Replaces strings by their ranks if few are distinct, which halves the sort. With many it would double it."""
+    if column.type != pa.large_binary() or len(column) < _SAMPLE_ROWS:
+        return column
+    if len(column.slice(0, _SAMPLE_ROWS).unique()) > _SAMPLE_ROWS // 4:
+        return column
+    encoded = column.combine_chunks().dictionary_encode()
+    return pa.chunked_array([pc.rank(encoded.dictionary).take(encoded.indices)])
 
 
 def _longest_key(keys: Sequence[pa.ChunkedArray]) -> int:

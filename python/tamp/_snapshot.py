@@ -45,12 +45,21 @@ class Snapshot:
         fragments = [parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes) for file in self.files]
         return ds.FileSystemDataset(fragments, self.schema, parquet, self.filesystem)
 
-    def duckdb(self) -> "duckdb.DuckDBPyConnection":
-        """Returns a new connection with the table as a view. It needs no extension, and downloads none."""
+    def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
+        """Makes the table a view in the connection, by default a new one that downloads no extension."""
         import duckdb
 
-        connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-        return connection.register(self.table, self.dataset())
+        dataset = self.dataset()
+        if connection is None:
+            connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+        columns = []
+        for field in self.schema:
+            name = '"' + field.name.replace('"', '""') + '"'
+            # DuckDB hands filters on bare columns to pyarrow, and keeps those on expressions.
+            columns.append(
+                name if _filters_alike(field.type) else f"CASE WHEN {name} NOTNULL THEN {name} END AS {name}"
+            )
+        return connection.register(self.table, connection.from_arrow(dataset).project(", ".join(columns)))
 
     def close(self) -> None:
         self._pin.close()
@@ -62,3 +71,10 @@ class Snapshot:
         if error and self._pin.lost:
             error.add_note(f"The snapshot had lost its pin ({self._pin.lost}), so its files may be gone.")
         self.close()
+
+
+def _filters_alike(kind: pa.DataType) -> bool:
+    """NaN is above every number in DuckDB but not in pyarrow, which also cannot compare extension types."""
+    if pa.types.is_floating(kind) or isinstance(kind, pa.BaseExtensionType):
+        return False
+    return all(_filters_alike(kind.field(i).type) for i in range(kind.num_fields))

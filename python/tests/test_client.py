@@ -66,7 +66,9 @@ def test_keys_may_take_4096_bytes(client: tamp.Client, table: str) -> None:
 
 
 def test_large_appends_split_between_keys(client: tamp.Client, command: Command, table: str) -> None:
-    rows = pa.table({"k": [i % 50 for i in range(20_000)], "v": [str(i) for i in range(20_000)]})
+    rows = pa.table(
+        {"k": [str(i % 50) if i % 7 else None for i in range(20_000)], "v": [str(i) for i in range(20_000)]}
+    )
     client.create_table(table, rows.schema, sort_by=["k"], policy={"target_file_bytes": 4000})
     client.append(table, rows)
     with client.snapshot(table) as snapshot:

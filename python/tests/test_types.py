@@ -124,3 +124,14 @@ def test_the_command_puts_and_scans_files_of_duckdb(client: tamp.Client, command
     }
     assert {name: row[name] for name in want} == want
     assert "are not text" in command("scan", table, "--key=1")
+
+
+@pytest.mark.parametrize("condition", ["f > 0", "s.f >= 2", "f <> 1", "j = '2'", "f IN (SELECT 'nan'::double)"])
+def test_duckdbs_filters_keep_their_meaning(client: tamp.Client, condition: str) -> None:
+    floats = [1.0, float("nan"), None]
+    rows = pa.table({"k": [1, 2, 3], "f": floats, "s": [{"f": f} for f in floats], "j": pa.array("123", pa.json_())})
+    client.create_table("floats", rows.schema, sort_by=["k"])
+    client.append("floats", rows, producer="p", sequence=1)
+    with client.snapshot("floats") as snapshot, snapshot.duckdb() as db:
+        assert db.sql(f"SELECT max(k) FROM floats WHERE {condition}").fetchall() == [(2,)]
+        assert "k=2" in db.sql("EXPLAIN SELECT f FROM floats WHERE k = 2").fetchall()[0][1], "no filter is handed on"
