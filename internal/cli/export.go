@@ -18,7 +18,7 @@ type exportCmd struct {
 }
 
 func (*exportCmd) Help() string {
-	return `"tamp import" reads the manifest. Each table is at one version. Its files stay only for the delete delay once they are merged, so stop the writers and run "tamp pause" first.`
+	return `"tamp import" reads the manifest. Each table is at one version. Its files stay only for the delete delay once they are merged, so stop the writers and run "tamp pause --all --merging --deleting" first.`
 }
 
 func (c *exportCmd) Run(ctx context.Context, out *console) error {

@@ -88,7 +88,7 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
 		if fresh > 0 {
-			fmt.Fprintln(out.stdout, `Merging is paused. Check the tables with "tamp verify", then start it with "tamp resume".`)
+			fmt.Fprintln(out.stdout, `Merging is paused. Check the tables with "tamp verify", then start it with "tamp resume TABLE..." or "tamp resume --all".`)
 		}
 		return nil
 	})

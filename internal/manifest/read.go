@@ -9,7 +9,10 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -26,6 +29,7 @@ const (
 	version = 1
 	// Well above the JSON of the largest run that a table takes.
 	maxLineBytes = 32 << 20
+	chunkBytes   = 1 << 20
 )
 
 // A Table is all that a manifest says of one table.
@@ -39,7 +43,7 @@ type Table struct {
 	Runs []Run
 }
 
-// A Run is kept encoded, which takes a third of the memory.
+// A Run is kept encoded, to save memory.
 type Run struct {
 	Line, Files int
 	encoded     []byte
@@ -74,19 +78,23 @@ func Read(from io.Reader, root string) ([]*Table, error) {
 	r := &reader{root: root, byName: map[string]*Table{}, paths: map[uint64]int{}}
 	lines := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
-	for r.number = 1; lines.Scan(); r.number++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
+	var chunk []parsed
+	for size, more := 0, true; more; {
+		if more = lines.Scan(); more {
+			chunk, size = append(chunk, parsed{text: bytes.Clone(lines.Bytes())}), size+len(lines.Bytes())+1
 		}
-		if err := r.add(lines.Bytes()); err != nil {
-			return nil, fmt.Errorf("line %d: %w", r.number, err)
+		if !more || size >= chunkBytes {
+			if err := r.addAll(chunk); err != nil {
+				return nil, err
+			}
+			chunk, size = chunk[:0], 0
 		}
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return nil, fmt.Errorf("line %d is over %d bytes long: give one run a line", r.number, maxLineBytes)
+		return nil, fmt.Errorf("line %d is over %d bytes long: give one run a line", r.number+1, maxLineBytes)
 	case err != nil:
-		return nil, fmt.Errorf("line %d: %w", r.number, err)
+		return nil, fmt.Errorf("line %d: %w", r.number+1, err)
 	case r.begun != 0:
 		return nil, r.cutShort()
 	}
@@ -97,11 +105,39 @@ func (r *reader) cutShort() error {
 	return fmt.Errorf(`the manifest that begins on line %d has no {"end":true}, so it was cut short: export it again`, r.begun)
 }
 
-func (r *reader) add(text []byte) error {
-	line := &Line{}
-	if err := protojson.Unmarshal(text, line); err != nil {
-		return explain(err)
+// A parsed is a line. One that is blank has neither a Line nor an error.
+type parsed struct {
+	text []byte
+	line *Line
+	err  error
+}
+
+// addAll parses on every core, since that is most of an import's time.
+func (r *reader) addAll(chunk []parsed) error {
+	var parsers sync.WaitGroup
+	for share := range slices.Chunk(chunk, len(chunk)/runtime.GOMAXPROCS(0)+1) {
+		parsers.Go(func() {
+			for i := range share {
+				if p := &share[i]; len(bytes.TrimSpace(p.text)) > 0 {
+					p.line = &Line{}
+					p.err = explain(protojson.Unmarshal(p.text, p.line))
+				}
+			}
+		})
 	}
+	parsers.Wait()
+	for _, p := range chunk {
+		if r.number++; p.line != nil && p.err == nil {
+			p.err = r.add(p.line)
+		}
+		if p.err != nil {
+			return fmt.Errorf("line %d: %w", r.number, p.err)
+		}
+	}
+	return nil
+}
+
+func (r *reader) add(line *Line) error {
 	kinds := 0
 	isRun := line.GetTable() != "" || len(line.GetFiles()) > 0 || line.GetPartition() != "" || line.GetWindow() != 0
 	for _, is := range [...]bool{isRun, line.GetSpec() != nil, line.GetBegin() != 0, line.GetEnd()} {
@@ -132,6 +168,9 @@ func (r *reader) add(text []byte) error {
 var parserPosition = regexp.MustCompile(`^proto:[\s\pZ]*(syntax error )?(\(line \d+:\d+\): )?`)
 
 func explain(err error) error {
+	if err == nil {
+		return nil
+	}
 	cause := parserPosition.ReplaceAllString(err.Error(), "")
 	switch lower := strings.ToLower(cause); {
 	case strings.Contains(lower, "unknown field") && strings.Contains(lower, "key"):
