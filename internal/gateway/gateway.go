@@ -24,6 +24,9 @@ import (
 // JSON is up to a few times the size of the largest request that the API takes.
 const maxBodyBytes = 16 << 20
 
+// This option sets a variable of the whole process, so a second node in it would race with the first.
+func init() { runtime.NewServeMux(runtime.SetQueryParameterParser(&strictQuery{})) }
+
 // New returns the handler of the paths under /v1/.
 func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 	mux := runtime.NewServeMux(
@@ -31,7 +34,6 @@ func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
 			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true},
 		}),
-		runtime.SetQueryParameterParser(&strictQuery{}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithErrorHandler(writeError),
