@@ -90,7 +90,8 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
 	}
 	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
-	if req.GetPolicy() != nil || req.MergingPaused != nil || req.GetMerge() != nil {
+	// A removed run may have held the only hint of the runs beside it.
+	if req.GetPolicy() != nil || req.MergingPaused != nil || req.GetMerge() != nil || req.GetRemove() != nil {
 		c.tableChanged(t)
 	}
 	return &wire.Outcome{Table: t.Info()}

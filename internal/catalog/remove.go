@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -128,17 +129,31 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File) (hazards []stri
 			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
 		}
 	}
-	for body := range t.garbage.bodies {
-		if g := parseGarbage(body); g.output == run.Place && g.from == run.origin() {
-			var inputs []string
-			for from, name := range g.files {
-				inputs = append(inputs, t.path(from, name))
-			}
-			hazards = append(hazards, fmt.Sprintf("the %d files that it was merged from are not yet deleted, and would be, though they may be the last copy of its rows (they start with %q)",
-				len(inputs), inputs[:min(len(inputs), namedPaths)]))
-		}
+	if inputs := t.inputsOf(run); len(inputs) > 0 {
+		hazards = append(hazards, fmt.Sprintf("%d files that it was merged from would then be deleted, and may be the last copy of its rows (they start with %q)",
+			len(inputs), inputs[:min(len(inputs), namedPaths)]))
 	}
 	return hazards
+}
+
+// inputsOf returns the files that a run replaced and that stay for as long as it is missing.
+func (t *tableState) inputsOf(run *Run) (paths []string) {
+	add := func(output Place, from origin, files iter.Seq2[origin, string]) {
+		if output == run.Place && from == run.origin() {
+			for from, name := range files {
+				paths = append(paths, t.path(from, name))
+			}
+		}
+	}
+	for body := range t.garbage.bodies {
+		g := parseGarbage(body)
+		add(g.output, g.from, g.files)
+	}
+	for _, k := range t.kept {
+		output, from, _ := k.parse()
+		add(output, from, k.files)
+	}
+	return paths
 }
 
 // commitReplacement puts an ingest's run in the place of a quarantined one. It is judged as a merge of

@@ -108,7 +108,15 @@ func (c *Checker) Finish() *Report {
 		return &c.report
 	}
 	for _, l := range c.leaseOrder {
-		c.resolve(l)
+		if !l.replacement {
+			c.resolve(l)
+		}
+	}
+	for _, l := range c.leaseOrder {
+		if l.replacement {
+			l.becomeAttempt()
+			c.resolve(l)
+		}
 	}
 	c.resolveImports()
 	for _, l := range c.leaseOrder {

@@ -43,6 +43,10 @@ func TestEachRuleFires(t *testing.T) {
 			s.list()
 			s.record(true, &Event_Read{&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t"}}}})
 		}},
+		{2, "dropped run listed", func(s *script) { a := s.ingest(); s.dropCells(&tampv1.Cells{}); s.list(a) }},
+		{1, "commit lost", func(s *script) { s.dropCells(&tampv1.Cells{}); s.ingest(); s.list() }},
+		{1, "commit lost", func(s *script) { s.ingest(); s.dropCells(&tampv1.Cells{Partition: new("p")}); s.list() }},
+		{11, "deleted without the delay", func(s *script) { a := s.ingest(); s.dropCells(&tampv1.Cells{}); s.remove(pathOf(a)) }},
 		{2, "dropped table found", func(s *script) { s.drop(); s.list() }},
 		{3, "ancestor listed", func(s *script) { a, b := s.ingest(), s.ingest(); s.list(s.merge(a, b), b) }},
 		{3, "mixed versions", func(s *script) { a, b := s.ingest(), s.ingest(); s.now, s.version = 0, 1; s.list(a, b) }},

@@ -51,6 +51,9 @@ type lease struct {
 	mayDropTombstones bool
 	inputs            []*run
 	uses              []use
+	// A replacement is an ingest for the run that holds an object.
+	replacement bool
+	replaces    *object
 
 	// Set by Finish.
 
@@ -113,6 +116,7 @@ func (c *Checker) resolve(l *lease) {
 	}
 	for _, out := range l.result.runs {
 		out.maker = l
+		out.cut = c.firstCut(l.table, out, l.result.first.sent)
 		for _, f := range out.files {
 			f.object.run = out
 		}
@@ -143,7 +147,7 @@ func (c *Checker) resolveLife(l *lease) {
 	if l.kind == pin {
 		limit = deadline{l.granted.sent, millis(c.settings.GetMaxPinMs())}
 	} else {
-		l.givenUp = min(l.givenUp, l.table.dropSent)
+		l.givenUp = min(l.givenUp, l.table.dropSent, c.inputsTakenFrom(l))
 	}
 	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
 		l.givenUp = min(l.givenUp, cancelled)
@@ -295,6 +299,10 @@ func (c *Checker) checkInvalid(l *lease, u use) {
 	if u.result.flaw != "" || l.result != nil && !l.result.sameOutputs(u.result) {
 		return
 	}
+	// No answer says for sure whether a run is quarantined.
+	if l.replacement || l.kind == ingest && l.table.mayHaveExpired(u.result, u.received) {
+		return
+	}
 	if s := u.result.step; l.kind == ingest && s.sequence > 1 {
 		ahead := certainOf(l.table.sequences[step{s.producer, s.sequence - 1}])
 		if ahead == nil || ahead.acknowledged.received > u.sent {
@@ -309,7 +317,7 @@ func (c *Checker) checkReservation(l *lease) {
 	var checked *lease
 	for _, input := range l.inputs {
 		for _, old := range input.takers {
-			if old.token.counter >= l.token.counter || old == checked {
+			if old.token.counter >= l.token.counter || old == checked || l.replacement || old.replacement {
 				continue
 			}
 			checked = old

@@ -23,8 +23,10 @@ type cell struct {
 	runs *btree.BTreeG[*run]
 	// newest is the highest position of an ingest whose version is known.
 	newest uint64
-	// ingested are the runs whose rows are not yet folded into rows.
+	// The rows of the first so many ingested runs are folded into rows. After a cut they are counted again.
 	ingested []*run
+	folded   int
+	recount  bool
 	rows     contents
 }
 
@@ -131,12 +133,12 @@ func (p *replay) changesListing(l *lease) bool {
 		slices.ContainsFunc(l.result.runs, func(r *run) bool { return len(r.takers) == 0 })
 }
 
-// assumeReplaced looks for an unanswered result that took a run away.
+// assumeReplaced looks for an unanswered result, or a cut, that took a run away.
 func (p *replay) assumeReplaced(r *run) bool {
 	if l := certainOf(r.takers); l != nil {
 		return p.assume(l)
 	}
-	return slices.ContainsFunc(r.takers, func(l *lease) bool {
+	return p.assumeCut(r) || slices.ContainsFunc(r.takers, func(l *lease) bool {
 		return l.result != nil && totalOf(l.result.runs).files == 0 && p.assume(l)
 	}) || slices.ContainsFunc(r.takers, p.assume)
 }
@@ -308,6 +310,7 @@ func (p *replay) checkListed(r *read, shown *run) bool {
 	case !coversCell(r.list, *shown.cell):
 		p.violate(3, "filter ignored", by(r.stamp), "%v is outside the cells asked for", shown)
 	default:
+		p.checkNotCut(r, full)
 		return true
 	}
 	return false

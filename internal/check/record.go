@@ -31,6 +31,7 @@ type table struct {
 	dropped  stamp
 	leases   []*lease
 	reads    []*read
+	cuts     []*cut
 	// sequences holds the ingests that may have committed each step of a producer.
 	sequences map[step][]*lease
 	// jobs holds the attempts that may have committed each job.
@@ -75,7 +76,10 @@ type run struct {
 	maker      *lease
 	replacedBy *lease
 	live       bool
-	place      place
+	// cut is the first that can have taken the run away, and lost is true if one took its rows.
+	cut   *cut
+	lost  bool
+	place place
 	// lastRead is the latest listing, in order of version, that showed the run.
 	lastRead *read
 	// readers is the listing that needs the run longest.
@@ -140,6 +144,9 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 	case *tampv1.Call_Commit:
 		l := c.lease(request.Commit.GetToken())
 		use.result = c.result(l, request.Commit)
+		if path := request.Commit.GetReplaces(); path != "" {
+			c.addReplacement(at, l, path)
+		}
 		l.add(use)
 	}
 }
@@ -205,6 +212,7 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 	case *Admin_Alter:
 		n := c.name(request.Alter.GetTable())
 		n.altered = min(n.altered, at.sent)
+		c.addCut(at, request.Alter, e.GetTable() != nil)
 	case *Admin_Drop:
 		t := c.table(request.Drop.GetId())
 		t.dropSent = min(t.dropSent, at.sent)

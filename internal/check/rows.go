@@ -70,10 +70,15 @@ func (p *replay) checkRows(r *read) {
 		if !coversCell(r.list, cell.key) {
 			continue
 		}
-		for _, ingested := range cell.ingested {
-			cell.rows.add(ingested, p.table.newestWins())
+		if cell.recount {
+			cell.rows, cell.folded, cell.recount = contents{}, 0, false
 		}
-		cell.ingested = nil
+		for _, ingested := range cell.ingested[cell.folded:] {
+			if !ingested.lost {
+				cell.rows.add(ingested, p.table.newestWins())
+			}
+		}
+		cell.folded = len(cell.ingested)
 		var got contents
 		cell.runs.Scan(func(live *run) bool {
 			got.add(live, p.table.newestWins())

@@ -194,3 +194,8 @@ func (s *script) fault(f *Fault) { s.record(true, &Event_Fault{f}) }
 func (s *script) drop() {
 	s.record(true, &Event_Admin{&Admin{Request: &Admin_Drop{&tampv1.DropTableRequest{Table: "t", Id: s.id}}, Table: &tampv1.Table{Id: s.id}}})
 }
+
+func (s *script) dropCells(cells *tampv1.Cells) {
+	s.version++
+	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{&tampv1.AlterTableRequest{Table: "t", Id: s.id, Drop: cells}}, Table: &tampv1.Table{Id: s.id}}})
+}

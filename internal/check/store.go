@@ -14,6 +14,8 @@ type object struct {
 	// importer is set if Tamp did not name the object, and released once an operator may have let it go.
 	importer *lease
 	released *stamp
+	// replacement is the first request to replace that run.
+	replacement *stamp
 }
 
 type objectRows struct {
@@ -132,6 +134,9 @@ func (c *Checker) checkRemoval(r removal) {
 // replacedFrom is the earliest time at which a committed run can have left its table.
 func (r *run) replacedFrom() time.Duration {
 	from := r.maker.table.dropSent
+	if r.cut != nil {
+		from = min(from, r.cut.sent)
+	}
 	winner := certainOf(r.takers)
 	for _, l := range r.takers {
 		if l.result != nil && (winner == nil || l == winner) {
@@ -150,7 +155,7 @@ func (c *Checker) checkInventory(inv inventory) {
 		if l == nil {
 			continue
 		}
-		if o := c.objects[path]; o == nil || o.run == nil || o.run.replacedBy != nil || l.table.dropped.answered() {
+		if o := c.objects[path]; o == nil || o.run == nil || o.run.replacedBy != nil || o.run.lost || l.table.dropped.answered() {
 			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
 		}
 	}

@@ -39,7 +39,7 @@ func (c buildArg) setBlocked(ctx context.Context, conn *connection, blocked bool
 	if blocked {
 		builds = append(builds, c.Build)
 	}
-	_, err = conn.Configure(ctx, &tampv1.Settings{Blocked: &tampv1.BuildList{Builds: builds}})
+	_, err = conn.Configure(ctx, &tampv1.Settings{Blocked: &tampv1.BuildList{Builds: builds}, Revision: seen.GetRevision()})
 	return err
 }
 

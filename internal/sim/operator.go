@@ -42,7 +42,7 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 }
 
 func (o *operator) create(spec *tampv1.TableSpec) {
-	request := &tampv1.CreateTableRequest{Spec: spec}
+	request := &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(o.ids[spec.GetName()])}
 	o.ask(&check.Admin{Request: &check.Admin_Create{Create: request}}, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: request}}, func(outcome *wire.Outcome) {
 		if outcome.GetTable() == nil {
 			o.fail("creating a table: %v", outcome)
@@ -64,6 +64,9 @@ func (o *operator) rest() {
 			o.reach("deleting resumed after an override")
 			o.weather.operating++
 			o.resume(o.pausedByOverride())
+		case o.plan.curated && !o.weather.healed && o.oneIn(4):
+			o.weather.operating++
+			o.curate(spec)
 		case o.misbehaves():
 			o.weather.operating++
 			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace, o.planJobs, o.releaseUnneeded)(spec)
@@ -115,7 +118,7 @@ func (o *operator) alter(change *tampv1.AlterTableRequest, done func()) {
 		request.Id, request.Revision = r.GetTable().GetId(), r.GetTable().GetRevision()
 		o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: request}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(outcome *wire.Outcome) {
 			switch {
-			case outcome.GetTable() != nil:
+			case outcome.GetTable() != nil, change.GetRemove() != nil && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND:
 				done()
 			case o.plan.overrides:
 				o.alter(change, done)

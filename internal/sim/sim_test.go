@@ -42,6 +42,7 @@ func TestSeeds(t *testing.T) {
 		"crash drops an unsynced write", "crash during recovery", "crash during a snapshot", "snapshot copied",
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
+		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
@@ -72,6 +73,9 @@ func TestNarrowConditions(t *testing.T) {
 			p.faults, p.faultGap, p.ingestGap, p.collectGap, p.mischief = only("slow disk"), time.Second, 100*ms, 20*ms, 1000
 			p.genesis.Settings.DeleteDelayMs = 300
 			p.genesis.Members, p.genesis.Shards, p.genesis.Replicas = p.genesis.GetMembers()[:1], 1, 1
+		}},
+		{"damaged files beside an operator who removes and mends", "quarantined run replaced", func(p *plan) {
+			p.faults, p.faultGap, p.curated = only("damaged file"), 500*ms, true
 		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true

@@ -35,7 +35,7 @@ type world struct {
 	store   store
 	clients []*client
 	weather weather
-	// dropped holds the ids of the tables whose drop has been asked for.
+	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
 	dropped map[uint64]bool
 
 	checker *check.Checker
@@ -51,6 +51,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		checker: check.New(), digest: xxhash.New(), reached: map[string]int{}, trace: trace,
 	}
 	w.plan = w.drawPlan()
+	w.plan.curated = seed%4 == 3
 	return w
 }
 
@@ -67,6 +68,10 @@ func (w *world) start() {
 	}
 	w.startClient("reader", startReader)
 	w.startClient("operator", startOperator)
+	if w.plan.curated {
+		w.startClient("mender", startMender)
+		w.startClient("follower", startFollower)
+	}
 	w.startFaults()
 }
 
@@ -220,6 +225,8 @@ type plan struct {
 	// mischief is how rare a client's misdeeds are, as one in so many.
 	mischief     int
 	idleOperator bool
+	// In a curated run, data is also removed, mended and followed.
+	curated bool
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
