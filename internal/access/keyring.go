@@ -20,8 +20,10 @@ const (
 	// A secret that is not in the list may be new, so it brings the next read forward. Strangers can so
 	// cause one read in this time, however many they are.
 	minRefreshGap = 20 * time.Millisecond
-	// refreshLimit bounds one read, and a caller's wait for one.
-	refreshLimit = 2 * time.Second
+	// refreshLimit bounds one read. Two in a row fit in maxListAge, so a slow cluster still keeps its list.
+	refreshLimit = 4 * time.Second
+	// A caller that needs a read is sent elsewhere after this long.
+	callerPatience = time.Second
 	// maxListAge is the longest that a node which is cut off can miss a revocation. It outlasts any ordinary election.
 	maxListAge = 10 * time.Second
 )
@@ -210,7 +212,7 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 		select {
 		case <-v.nextRead:
 		case <-ctx.Done():
-		case <-time.After(refreshLimit):
+		case <-time.After(callerPatience):
 		}
 		v = k.view(sum)
 	}

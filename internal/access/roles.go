@@ -27,6 +27,10 @@ const (
 	public rule = 1 << 7
 )
 
+func (r rule) admits(role tampv1.Role) bool {
+	return role == tampv1.Role_ROLE_ADMIN || r&(1<<role) != 0
+}
+
 // Renew, commit and release need not say which kind of lease: each works only for the credential that
 // took the lease, whose role never changes.
 const (
@@ -122,18 +126,18 @@ func (c *Caller) Refusal(call *tampv1.Call) *tampv1.Refusal {
 }
 
 func (c *Caller) refusal(r rule) *tampv1.Refusal {
-	if c.Role == tampv1.Role_ROLE_ADMIN || r&(1<<c.Role) != 0 {
+	if r.admits(c.Role) {
 		return nil
 	}
-	var needed string
-	for role := tampv1.Role_ROLE_READER; role < tampv1.Role_ROLE_ADMIN; role++ {
-		if r&(1<<role) != 0 {
-			needed += RoleName(role) + " or "
+	var needed []string
+	for role := tampv1.Role_ROLE_READER; role <= tampv1.Role_ROLE_ADMIN; role++ {
+		if r.admits(role) {
+			needed = append(needed, RoleName(role))
 		}
 	}
 	return &tampv1.Refusal{
 		Code:   tampv1.RefusalCode_REFUSAL_CODE_DENIED,
-		Reason: fmt.Sprintf("the credential %q has the role %s, and this needs %sadmin", c.Name, RoleName(c.Role), needed),
+		Reason: fmt.Sprintf("the credential %q has the role %s, and this needs %s", c.Name, RoleName(c.Role), strings.Join(needed, " or ")),
 	}
 }
 

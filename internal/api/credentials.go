@@ -10,8 +10,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// This node's own replica gets this long to confirm the credentials, before the others are asked.
-const ownReplicaPatience = 500 * time.Millisecond
+// This node's own replica has this long a start on the others.
+const ownReplicaPatience = 200 * time.Millisecond
 
 // CreateCredential implements tampv1.TampServer.
 func (s *Service) CreateCredential(ctx context.Context, req *tampv1.CreateCredentialRequest) (*tampv1.Credential, error) {
@@ -25,36 +25,57 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 	return outcome.GetCredential(), err
 }
 
-// ListCredentials implements tampv1.TampServer. Unlike other reads it is relayed past a replica that
-// lags or recovers, because this node can serve no client without the list.
+// ListCredentials implements tampv1.TampServer. This node can serve no client without the list, so if its
+// own replica is slow it asks the others as well, and takes the first answer.
 func (s *Service) ListCredentials(ctx context.Context, req *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error) {
 	genesis, err := s.genesis()
 	if err != nil {
 		return nil, err
 	}
-	var list *tampv1.CredentialList
-	own, cancel := context.WithTimeout(ctx, ownReplicaPatience)
+	if relayed(ctx) != "" {
+		list := s.ownCredentials(ctx, req)
+		if list == nil {
+			return nil, errNoLeader
+		}
+		return list, nil
+	}
+	ctx, cancel := context.WithCancel(markRelayed(ctx, catalog.CredentialShard))
 	defer cancel()
-	err = s.node.Read(own, catalog.CredentialShard, func(c *catalog.Catalog) { list = c.Credentials() })
-	switch {
-	case err == nil && list.GetStamp() == req.KnownStamp || err == nil && list == nil:
-		return &tampv1.CredentialList{Stamp: list.GetStamp()}, nil
-	case err == nil || relayed(ctx) != "":
-		return list, statusOfFault(err)
+	members := shard.Members(genesis, catalog.CredentialShard)
+	answers, waiting := make(chan *tampv1.CredentialList, 1+len(members)), 1
+	go func() { answers <- s.ownCredentials(ctx, req) }()
+	select {
+	case list := <-answers:
+		if waiting--; list != nil {
+			return list, nil
+		}
+	case <-time.After(ownReplicaPatience):
 	}
-	remote := read[tampv1.CredentialList]{
-		method: tampv1.Tamp_ListCredentials_FullMethodName, request: req,
-		send: func(answer *tampv1.CredentialList) error { list = answer; return nil },
-	}
-	ctx = markRelayed(ctx, catalog.CredentialShard)
-	for _, member := range shard.Members(genesis, catalog.CredentialShard) {
+	for _, member := range members {
 		if conn := s.node.Conn(member); conn != nil {
-			if _, err := remote.relay(ctx, conn, false); err == nil && list != nil {
-				return list, nil
-			}
+			waiting++
+			go func() {
+				list, _ := tampv1.NewTampClient(conn).ListCredentials(ctx, req) // It is nil after any error.
+				answers <- list
+			}()
+		}
+	}
+	for range waiting {
+		if list := <-answers; list != nil {
+			return list, nil
 		}
 	}
 	return nil, errNoLeader
+}
+
+// ownCredentials returns nil if this node has no replica, or cannot confirm it.
+func (s *Service) ownCredentials(ctx context.Context, req *tampv1.ListCredentialsRequest) (list *tampv1.CredentialList) {
+	_ = s.node.Read(ctx, catalog.CredentialShard, func(c *catalog.Catalog) {
+		if list = c.Credentials(); list == nil || list.Stamp == req.KnownStamp {
+			list = &tampv1.CredentialList{Stamp: list.GetStamp()}
+		}
+	})
+	return list
 }
 
 // LocalCredentials returns the list in this node's replica, which may be behind, or nil.
