@@ -30,10 +30,10 @@ var mayCall = map[string]string{
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
-	"Overview": "reader writer",
-	"Import":   "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
+	"Overview": "reader writer", "FindUnknown": "reader writer",
+	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"CreateBackup": "",
-	"Init": "", "Configure": "", "Override": "",
+	"Init":         "", "Configure": "", "Override": "",
 }
 
 var mayBrowse = map[string]string{
