@@ -54,3 +54,17 @@ Rates there mean little; CPU time is steadier.
 | After, `--tls` | 339, 325, 313 | 9,080, 9,160, 14,968 |
 
 The differences are within the noise, which is about a tenth.
+
+## Failover with TLS on a starved machine
+
+Three runs of `tamp-lab bench failover --tls` (kill, pause, cut) shared their cores with each other and a load average above 100.
+They finished, but stalled for 43 to 57 s, and their logs were not kept. The suspect was the 10 s bound, so the kill was run
+with and without TLS side by side:
+
+| Cores for both runs | Longest stall with TLS | Without |
+| --- | --- | --- |
+| 16, busy | 2.0 s | 1.3 s |
+| 4, busy | 13.3 s | 7.4 s |
+
+In the run on 4 cores no node distrusted its list, and the open cluster stalled too, so starvation explains much of it. Why TLS was slower
+in both pairs is not known. One guess is the handshakes of clients that reconnect.
