@@ -66,7 +66,10 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
 	}
-	// Only this part can be refused, so it comes first.
+	if req.GetMerge() != nil && spec.GetPolicy().GetOwnPlanner() {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q takes its jobs from its engine's own planner, so submit them there", req.GetTable())
+	}
+	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
 		if answer := c.removeFile(t, req.GetRemove()); answer != nil {
 			return answer

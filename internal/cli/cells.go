@@ -195,8 +195,6 @@ func (c *tableMergeCmd) Run(ctx context.Context, out *console) error {
 			return err
 		case table.MergingPaused:
 			return errors.New(`nothing was changed: the table's merging is paused. Start it with "tamp resume" first`)
-		case table.Spec.GetPolicy().GetOwnPlanner():
-			return errors.New("nothing was changed: the table's jobs come from its engine's own planner")
 		}
 		request := alterationOf(table)
 		request.Merge = c.cells()
