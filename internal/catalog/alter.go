@@ -16,6 +16,7 @@ import (
 const (
 	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
 	maxForcedMerges = 64
+	offerStepRuns   = 1024
 	// A thousand years.
 	maxRetentionSeconds = 1000 * 366 * 24 * 3600
 )
@@ -35,7 +36,7 @@ func checkAlter(req *tampv1.AlterTableRequest) error {
 		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
-		checkCells(req.GetDrop()), checkCells(req.GetMerge()))
+		checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
 }
 
 func checkCells(cells *tampv1.Cells) error {
@@ -93,11 +94,29 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
 	}
 	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
-	// A removed run may have held the only hint of the runs beside it.
-	if req.GetPolicy() != nil || req.MergingPaused != nil || req.GetMerge() != nil || req.GetRemove() != nil {
+	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
+	} else if req.GetMerge() != nil {
+		c.offer(t, req.GetMerge())
 	}
 	return &wire.Outcome{Table: t.Info()}
+}
+
+// offer has the observer look at some cells' runs again.
+func (c *Catalog) offer(t *Table, cells *tampv1.Cells) {
+	runs := make([]Run, 0, offerStepRuns)
+	t.Image().runsIn(cells, func(run *Run) bool {
+		if n := len(runs); n > 0 && runs[0].Cell != run.Cell {
+			c.observer.Freed(t, runs)
+			runs = runs[:0]
+		} else if n == offerStepRuns {
+			c.observer.Freed(t, runs)
+			runs = append(runs[:0], runs[n-1])
+		}
+		runs = append(runs, *run)
+		return true
+	})
+	c.observer.Freed(t, runs)
 }
 
 // Forced reports whether an operator has asked for the run at a place to be merged without waiting.

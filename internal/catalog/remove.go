@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -77,12 +78,12 @@ func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
 // removeFile returns nil if the file is gone, and otherwise the answer.
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	var run Run
-	for r := range t.Runs {
+	t.Image().runsIn(cmp.Or(req.GetIn(), &tampv1.Cells{}), func(r *Run) bool {
 		if t.holds(r, req.GetPath()) {
 			run = *r
-			break
 		}
-	}
+		return run.record == ""
+	})
 	if run.record == "" {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
@@ -108,6 +109,8 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 		rest = appendRun(nil, run.Place, from, files, prefixLen)
 	}
 	c.replaceRuns(t, run.Span(), rest)
+	// The run may have held the only hint of those beside it.
+	c.observer.Freed(t, t.runs.around(run.Span(), 2, nil))
 	return nil
 }
 

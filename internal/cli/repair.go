@@ -57,7 +57,8 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 		f := fileIn(run, c.Path)
 		what := fmt.Sprintf("%s with keys %q to %q, from partition %q and window %d", plural(f.Rows, "row"), f.MinKey, f.MaxKey, run.Partition, run.Window)
 		request := alterationOf(table)
-		request.Remove = &tampv1.FileRemoval{Path: c.Path, Force: c.Force, DryRun: !c.Yes}
+		cell := &tampv1.Cells{Partition: &run.Partition, MinWindow: &run.Window, MaxWindow: &run.Window}
+		request.Remove = &tampv1.FileRemoval{Path: c.Path, In: cell, Force: c.Force, DryRun: !c.Yes}
 		if _, err := conn.AlterTable(ctx, request); err != nil {
 			return err
 		}

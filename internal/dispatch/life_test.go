@@ -106,7 +106,7 @@ func BenchmarkLife(b *testing.B) {
 			"drop one window":  {Drop: &tampv1.Cells{MinWindow: new(int64(5)), MaxWindow: new(int64(5))}},
 			"drop all windows": {Drop: &tampv1.Cells{}},
 			"move a cutoff":    {Retention: &tampv1.Retention{Seconds: 1}},
-			"remove a file":    {Remove: &tampv1.FileRemoval{Path: fmt.Sprintf("tamp/00000001/64/%d-999", runs/1000), Force: true}},
+			"remove a file":    {Remove: &tampv1.FileRemoval{Path: fmt.Sprintf("tamp/00000001/64/%d-999", runs/1000), In: &tampv1.Cells{MinWindow: new(int64(runs/1000 - 1))}, Force: true}},
 			"force one window": {Merge: &tampv1.Cells{MinWindow: new(int64(5)), MaxWindow: new(int64(5))}},
 			"resume merging":   {MergingPaused: new(false)},
 		} {

@@ -985,7 +985,9 @@ type FileRemoval struct {
 	// Remove it even if older rows may show again, or if the files that it was merged from still exist.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Only judge the removal. No part of the request is carried out.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Optional: where the file is, which spares a search of the whole table.
+	In            *Cells `protobuf:"bytes,4,opt,name=in,proto3" json:"in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1041,13 @@ func (x *FileRemoval) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *FileRemoval) GetIn() *Cells {
+	if x != nil {
+		return x.In
+	}
+	return nil
 }
 
 type DropTableRequest struct {
@@ -1964,11 +1973,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05mergeB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
-	"\x10_deleting_paused\"P\n" +
+	"\x10_deleting_paused\"p\n" +
 	"\vFileRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"8\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1e\n" +
+	"\x02in\x18\x04 \x01(\v2\x0e.tamp.v1.CellsR\x02in\"8\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"+\n" +
@@ -2155,75 +2165,76 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	44, // 19: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	12, // 20: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
 	44, // 21: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	39, // 22: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	45, // 23: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 24: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	17, // 25: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	46, // 26: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	47, // 27: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 28: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	29, // 29: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	30, // 30: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	31, // 31: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	32, // 32: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	33, // 33: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	34, // 34: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 35: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 36: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 37: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 38: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	13, // 39: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	14, // 40: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	16, // 41: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	19, // 42: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	22, // 43: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	48, // 44: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	49, // 45: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	50, // 46: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	51, // 47: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	52, // 48: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	53, // 49: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	54, // 50: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	20, // 51: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 52: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	25, // 53: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	26, // 54: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	27, // 55: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	28, // 56: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 57: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	36, // 58: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	36, // 59: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	36, // 60: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	37, // 61: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	37, // 62: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	37, // 63: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 64: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 65: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	39, // 66: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	39, // 67: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	39, // 68: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	15, // 69: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	18, // 70: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	39, // 71: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	23, // 72: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	55, // 73: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	56, // 74: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	39, // 75: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	57, // 76: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	58, // 77: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	58, // 78: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	59, // 79: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	21, // 80: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	60, // 81: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	47, // 82: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	60, // 83: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	60, // 84: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	61, // 85: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	57, // [57:86] is the sub-list for method output_type
-	28, // [28:57] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	44, // 22: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	39, // 23: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	45, // 24: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 25: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	17, // 26: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	46, // 27: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	47, // 28: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 29: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	29, // 30: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	30, // 31: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	31, // 32: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	32, // 33: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	33, // 34: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	34, // 35: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 36: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 37: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 38: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 39: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	13, // 40: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	14, // 41: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	16, // 42: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	19, // 43: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	22, // 44: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	48, // 45: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	49, // 46: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	50, // 47: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	51, // 48: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	52, // 49: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	53, // 50: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	54, // 51: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	20, // 52: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 53: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	25, // 54: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	26, // 55: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	27, // 56: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	28, // 57: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 58: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	36, // 59: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	36, // 60: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	36, // 61: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	37, // 62: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	37, // 63: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	37, // 64: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 65: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 66: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	39, // 67: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	39, // 68: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	39, // 69: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	15, // 70: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	18, // 71: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	39, // 72: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	23, // 73: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	55, // 74: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	56, // 75: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	39, // 76: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	57, // 77: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	58, // 78: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	58, // 79: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	59, // 80: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	21, // 81: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	60, // 82: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	47, // 83: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	60, // 84: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	60, // 85: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	61, // 86: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	58, // [58:87] is the sub-list for method output_type
+	29, // [29:58] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
