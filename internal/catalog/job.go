@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -83,7 +82,7 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 	// The inputs lie in these parts of runs.
 	type part struct{ first, end int }
 	parts := make([]part, 0, 4)
-	matched, size := 0, 0
+	matched := 0
 	for i := range runs {
 		if matched == len(positions) || runs[i].Position != positions[matched] || t.reserved.Has(runs[i].Position) {
 			continue
@@ -92,7 +91,7 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 			parts = append(parts, part{first: i})
 		}
 		parts[len(parts)-1].end = i + 1
-		matched, size = matched+1, size+len(runs[i].record)
+		matched++
 	}
 	newestWins := t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
 	if matched < len(positions) || (newestWins && len(parts) > 1) {
@@ -101,18 +100,15 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 
 	j := &Job{ID: id, Table: t, positions: positions, listed: len(t.jobList), mayDropTombstones: newestWins && parts[0].first == 0}
 	t.jobList = append(t.jobList, j)
-	var inputs strings.Builder
-	inputs.Grow(size)
+	for _, position := range positions {
+		t.reserved.Set(position, true)
+	}
 	for _, p := range parts {
-		for i := p.first; i < p.end; i++ {
-			inputs.WriteString(runs[i].record)
-			t.reserved.Set(runs[i].Position, true)
-		}
+		j.inputs += pack(runs[p.first:p.end])
 		s := SpanOf(runs[p.first:p.end])
 		j.spans = append(j.spans, s)
 		c.observer.Reserved(t, s, runs[max(0, p.first-1):min(len(runs), p.end+1)])
 	}
-	j.inputs = inputs.String()
 	c.lastJob = max(c.lastJob, id)
 	c.countJob(j, 1)
 	return j

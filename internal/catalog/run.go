@@ -59,7 +59,8 @@ type Run struct {
 	Place
 	Bytes  uint64
 	record string
-	filing string // The record from the incarnation on.
+	onward string // The record and those after it in its page.
+	filing int    // Where the record's incarnation starts.
 }
 
 // A file is a view of one file of a run.
@@ -147,19 +148,19 @@ func (run *Run) cut(s string) string {
 	r := firstRecord(s)
 	run.Partition = r.take(r.uvarint())
 	run.Window = r.varint()
-	run.readFromPosition(r)
+	run.readFromPosition(r, s)
 	return s[len(r.s):]
 }
 
 // readFromPosition reads what follows a record's cell.
-func (run *Run) readFromPosition(r reader) {
+func (run *Run) readFromPosition(r reader, onward string) {
 	run.Position = r.uvarint()
 	run.Bytes = r.uvarint()
-	run.record, run.filing = r.s, r.rest()
+	run.record, run.onward, run.filing = r.s, onward, r.at
 }
 
 func (run *Run) origin() origin {
-	r := reader{s: run.filing}
+	r := reader{run.record, run.filing}
 	return r.origin()
 }
 
@@ -167,13 +168,30 @@ func (run *Run) origin() origin {
 func (run *Run) files() func(yield func(*file) bool) {
 	return func(yield func(*file) bool) {
 		var f file
-		r := reader{s: run.filing}
+		r := reader{run.record, run.filing}
 		for r.origin(); r.more(); {
 			if r.file(&f); !yield(&f) {
 				return
 			}
 		}
 	}
+}
+
+// pack returns adjacent runs as one string. It copies them only if they lie in several pages.
+func pack(runs []Run) string {
+	size := 0
+	for i := range runs {
+		size += len(runs[i].record)
+	}
+	if size <= len(runs[0].onward) {
+		return runs[0].onward[:size]
+	}
+	var b strings.Builder
+	b.Grow(size)
+	for i := range runs {
+		b.WriteString(runs[i].record)
+	}
+	return b.String()
 }
 
 // Unpack returns packed runs of a table as the API gives them.

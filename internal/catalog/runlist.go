@@ -103,7 +103,7 @@ func (c *cellScan) add(p *page) bool {
 	prefetch(p.data[:min(len(p.data), maxPageBytes)])
 	sawCell := false
 	for rest := p.data; rest != ""; {
-		r := firstRecord(rest)
+		onward, r := rest, firstRecord(rest)
 		rest = rest[len(r.s):]
 		if !r.skip(c.key) {
 			if sawCell || len(c.runs) > 0 {
@@ -117,7 +117,7 @@ func (c *cellScan) add(p *page) bool {
 		c.runs = slices.Grow(c.runs, 1)[:n+1]
 		run := &c.runs[n]
 		run.Cell = c.Cell
-		if run.readFromPosition(r); run.Position > c.Last {
+		if run.readFromPosition(r, onward); run.Position > c.Last {
 			if c.room--; c.room < 0 {
 				c.runs = c.runs[:n]
 				return false

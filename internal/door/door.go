@@ -56,7 +56,10 @@ type Session struct {
 	polls   []*waiter // With finished ones, until the next sweep.
 	idle    []*slots
 	polling *list.Element
-	worker  *worker // Of the latest poll.
+	// The shard whose turn it is at the session's slots.
+	link      *link
+	linkUntil time.Duration
+	worker    *worker // Of the latest poll.
 }
 
 // New returns a door. Its boot number must be random and not 0.

@@ -13,7 +13,8 @@ const (
 	defaultWait = 30 * time.Second
 	longestWait = 60 * time.Second
 	// Clients speak every 250 ms. A job given to a paused one would be stuck until its lease ends.
-	aliveFor = 600 * time.Millisecond
+	aliveFor  = 600 * time.Millisecond
+	shardTurn = 50 * time.Millisecond
 )
 
 // A waiter is a parked poll: a list entry, with no thread and no timer.
@@ -88,16 +89,16 @@ func (d *Door) claim() {
 			return
 		}
 		for _, group := range s.idle {
-			d.claimFor(group)
+			d.claimFor(s, group)
 		}
 	}
 }
 
-func (d *Door) claimFor(group *slots) {
+func (d *Door) claimFor(s *Session, group *slots) {
 	for len(group.waiters) > 0 {
 		last := len(group.waiters) - 1
 		if w := group.waiters[last]; !w.done {
-			l := d.linkWithWork(group.formats)
+			l := d.linkWithWork(s, group.formats)
 			if l == nil {
 				return
 			}
@@ -109,20 +110,27 @@ func (d *Door) claimFor(group *slots) {
 	}
 }
 
-func (d *Door) linkWithWork(formats []string) *link {
+// linkWithWork picks the shard for a claim. Shards take turns, but a session stays with one for a
+// moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
+// go out in one message. Longer jobs see a new shard at each poll.
+func (d *Door) linkWithWork(s *Session, formats []string) *link {
+	if s.link != nil && d.now < s.linkUntil && s.link.hasWork(d.now, formats) {
+		return s.link
+	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
-		l := d.links[d.nextLink]
-		if l.silent(d.now) {
-			continue
-		}
-		for _, offer := range l.offers {
-			if int(offer.GetJobs()) > l.claims && slices.Contains(formats, offer.GetFormat()) {
-				return l
-			}
+		if l := d.links[d.nextLink]; l.hasWork(d.now, formats) {
+			s.link, s.linkUntil = l, d.now+shardTurn
+			return l
 		}
 	}
 	return nil
+}
+
+func (l *link) hasWork(now time.Duration, formats []string) bool {
+	return !l.silent(now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool {
+		return int(o.GetJobs()) > l.claims && slices.Contains(formats, o.GetFormat())
+	})
 }
 
 // free makes a claim's waiter idle again. The claim goes on until it has an outcome.
