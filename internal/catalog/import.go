@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -108,7 +110,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
-		if reason := t.expired(req.GetRuns()[i : i+1]); reason != "" && !outcome.Present[i] {
+		if reason := t.expired(run.GetWindow()); reason != "" && !outcome.Present[i] {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.lastPosition != t.importedRuns {
@@ -120,7 +122,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 }
 
 func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
-	return ledgerEntry{t.table, c.fingerprint(&tampv1.CommitRequest{Runs: []*tampv1.Run{run}})}
+	return ledgerEntry{t.table, xxhash.Sum64String(packRuns([]*tampv1.Run{run}, 0))}
 }
 
 // importRuns neither pauses nor blocks a table unless it adds a run, so a delayed retry undoes no resume.
@@ -148,7 +150,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	}
 	t.importing = req.GetMore() && (t.importing || len(fresh) > 0)
 	t.importedRuns += uint64(len(fresh))
-	c.addRuns(t, fresh, imported, 0)
+	c.addRuns(t, packRuns(fresh, 0), imported)
 	outcome.Table = t.Info()
 	return outcome
 }

@@ -32,9 +32,11 @@ func (f folder) path(o origin, name string) string {
 	if o.counter == 0 {
 		return name // Tamp did not name it.
 	}
-	b := f.appendFolder(make([]byte, 0, 128), o.incarnation)
-	b = append(strconv.AppendUint(b, o.counter, 10), '-')
-	return string(append(b, name...))
+	return string(append(f.appendPrefix(make([]byte, 0, 128), o), name...))
+}
+
+func (f folder) appendPrefix(b []byte, o origin) []byte {
+	return append(strconv.AppendUint(f.appendFolder(b, o.incarnation), o.counter, 10), '-')
 }
 
 // Prefix returns the start of every path that a lease may write.

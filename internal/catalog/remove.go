@@ -32,16 +32,11 @@ func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	}
 }
 
-// expired says why some runs may not be added to the table, or "".
-func (t *tableState) expired(runs []*tampv1.Run) string {
-	if t.retention == nil {
-		return ""
-	}
-	for _, run := range runs {
-		if cutoff := t.retention.GetCutoff(); run.GetWindow() < cutoff {
-			return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
-				run.GetWindow(), cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
-		}
+// expired says why the table takes no runs in a window, or "".
+func (t *tableState) expired(window int64) string {
+	if cutoff := t.retention.GetCutoff(); t.retention != nil && window < cutoff {
+		return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
+			window, cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
 	}
 	return ""
 }
@@ -161,22 +156,24 @@ func (t *tableState) inputsOf(run *Run) (paths []string) {
 
 // commitReplacement puts an ingest's run in the place of a quarantined one. It is judged as a merge of
 // that run which drops nothing, so a writer can mend a table this way but not take rows from it.
-func (c *Catalog) commitReplacement(l *lease, req *tampv1.CommitRequest, from origin, prefixLen int) *wire.Outcome {
-	t := l.table
-	if len(req.GetRuns()) != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
+func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wire.Outcome {
+	t, out := l.table, sumRuns(req.GetRuns())
+	if out.runs != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
 		return invalid("a replacement is one run, with no producer and no drops")
 	}
 	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.GetReplaces()) != 0 })
 	if i < 0 {
 		return invalid("%q is in no quarantined run of this table", req.GetReplaces())
 	}
-	j, files := t.jobList[i], req.GetRuns()[0].GetFiles()
-	if fault := checkConservation(j, sumInputs(j.inputs), files, nil); fault != nil {
+	j := t.jobList[i]
+	if fault := checkConservation(j, new(sumRuns(j.inputs)), &out, nil); fault != nil {
 		return fault
 	}
 	c.cancel(j)
 	at := j.spans[0].first()
 	c.discard(t, j.inputs, at, from)
-	c.replaceRuns(t, j.spans[0], appendRun(nil, at, from, files, prefixLen))
+	for run := range eachRun(req.GetRuns()) {
+		c.replaceRuns(t, j.spans[0], appendPlaced(nil, run, at, from))
+	}
 	return nil
 }

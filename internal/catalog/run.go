@@ -99,6 +99,15 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 	return frame(b, start)
 }
 
+// appendPlaced packs a run again, with a place and an origin.
+func appendPlaced(b []byte, run *Run, at Place, from origin) []byte {
+	start := len(b)
+	b = appendOrigin(binary.AppendUvarint(appendPlace(b, at), run.Bytes), from)
+	r := reader{run.record, run.filing}
+	r.origin()
+	return frame(append(b, r.rest()...), start)
+}
+
 func appendCell(b []byte, cell Cell) []byte {
 	return binary.AppendVarint(appendString(b, cell.Partition), cell.Window)
 }

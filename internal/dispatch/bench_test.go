@@ -32,7 +32,7 @@ func BenchmarkJob(b *testing.B) {
 			}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
 		}
-		return &wire.Command{Op: &wire.Command_Commit{Commit: req}}
+		return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
 	}
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, tables-1)
 	for i := range b.N {

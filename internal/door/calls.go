@@ -43,6 +43,9 @@ func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) 
 	if err := catalog.Check(cmd); err != nil {
 		return Call{}, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: err.Error()}
 	}
+	if req := cmd.GetCommit(); req != nil {
+		cmd = &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
+	}
 	call := Call{ID: id, Command: cmd}
 	if token := cmd.Token(); token != nil {
 		// Any shard can say of a token that is not its own that it was never issued.

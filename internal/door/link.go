@@ -123,7 +123,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 		return
 	}
 	l.remove(o)
-	if o.command.GetCommit() != nil {
+	if o.command.GetResult() != nil {
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
 	if o.others != nil {

@@ -5,6 +5,8 @@ import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 // Token returns the token that a command acts on, or nil.
 func (x *Command) Token() *tampv1.Token {
 	switch op := x.GetOp().(type) {
+	case *Command_Result:
+		return op.Result.GetToken()
 	case *Command_Commit:
 		return op.Commit.GetToken()
 	case *Command_Renew:

@@ -83,6 +83,7 @@ type Command struct {
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Commit
+	//	*Command_Result
 	//	*Command_Renew
 	//	*Command_Release
 	//	*Command_BeginIngest
@@ -159,6 +160,15 @@ func (x *Command) GetCommit() *v1.CommitRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Commit); ok {
 			return x.Commit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResult() *Result {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Result); ok {
+			return x.Result
 		}
 	}
 	return nil
@@ -377,7 +387,12 @@ type isCommand_Op interface {
 
 type Command_Commit struct {
 	// From clients.
+	// Never logged: the door turns it into a result.
 	Commit *v1.CommitRequest `protobuf:"bytes,2,opt,name=commit,proto3,oneof"`
+}
+
+type Command_Result struct {
+	Result *Result `protobuf:"bytes,14,opt,name=result,proto3,oneof"`
 }
 
 type Command_Renew struct {
@@ -480,6 +495,8 @@ type Command_SubmitJob struct {
 
 func (*Command_Commit) isCommand_Op() {}
 
+func (*Command_Result) isCommand_Op() {}
+
 func (*Command_Renew) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
@@ -526,6 +543,119 @@ func (*Command_ReleaseUnneeded) isCommand_Op() {}
 
 func (*Command_SubmitJob) isCommand_Op() {}
 
+// A commit, checked and packed as far as that needs no state.
+type Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token *v1.Token              `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// What every path starts with.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Packed, with no position or origin yet. Not UTF-8.
+	Runs string `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	// Tells a retry from a different result.
+	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Why the outputs are unsound, if they are.
+	Fault         string    `protobuf:"bytes,5,opt,name=fault,proto3" json:"fault,omitempty"`
+	Drops         *v1.Drops `protobuf:"bytes,6,opt,name=drops,proto3" json:"drops,omitempty"`
+	Producer      string    `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
+	Sequence      uint64    `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Replaces      string    `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Result) Reset() {
+	*x = Result{}
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Result) ProtoMessage() {}
+
+func (x *Result) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Result.ProtoReflect.Descriptor instead.
+func (*Result) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Result) GetToken() *v1.Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Result) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Result) GetRuns() string {
+	if x != nil {
+		return x.Runs
+	}
+	return ""
+}
+
+func (x *Result) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Result) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *Result) GetDrops() *v1.Drops {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
+}
+
+func (x *Result) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *Result) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Result) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
+}
+
 // Asks for one job for one poll. (session, call) is the claim's id.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -538,7 +668,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +680,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +693,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -606,7 +736,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +748,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +761,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetTable() uint64 {
@@ -707,7 +837,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +849,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +862,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Expire) GetCounter() uint64 {
@@ -754,7 +884,7 @@ type Narrow struct {
 
 func (x *Narrow) Reset() {
 	*x = Narrow{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +896,7 @@ func (x *Narrow) String() string {
 func (*Narrow) ProtoMessage() {}
 
 func (x *Narrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +909,7 @@ func (x *Narrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrow.ProtoReflect.Descriptor instead.
 func (*Narrow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Narrow) GetJob() uint64 {
@@ -814,7 +944,7 @@ type Collected struct {
 
 func (x *Collected) Reset() {
 	*x = Collected{}
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +956,7 @@ func (x *Collected) String() string {
 func (*Collected) ProtoMessage() {}
 
 func (x *Collected) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +969,7 @@ func (x *Collected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collected.ProtoReflect.Descriptor instead.
 func (*Collected) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Collected) GetTable() uint64 {
@@ -887,7 +1017,7 @@ type Reincarnate struct {
 
 func (x *Reincarnate) Reset() {
 	*x = Reincarnate{}
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1029,7 @@ func (x *Reincarnate) String() string {
 func (*Reincarnate) ProtoMessage() {}
 
 func (x *Reincarnate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1042,7 @@ func (x *Reincarnate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reincarnate.ProtoReflect.Descriptor instead.
 func (*Reincarnate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reincarnate) GetIncarnation() uint32 {
@@ -933,7 +1063,7 @@ type ReservePaths struct {
 
 func (x *ReservePaths) Reset() {
 	*x = ReservePaths{}
-	mi := &file_internal_wire_log_proto_msgTypes[8]
+	mi := &file_internal_wire_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1075,7 @@ func (x *ReservePaths) String() string {
 func (*ReservePaths) ProtoMessage() {}
 
 func (x *ReservePaths) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[8]
+	mi := &file_internal_wire_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1088,7 @@ func (x *ReservePaths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservePaths.ProtoReflect.Descriptor instead.
 func (*ReservePaths) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReservePaths) GetTable() uint64 {
@@ -982,11 +1112,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xfe\n" +
-	"\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xab\v\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x120\n" +
-	"\x06commit\x18\x02 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x12-\n" +
+	"\x06commit\x18\x02 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x12+\n" +
+	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
 	"\fbegin_ingest\x18\x05 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
@@ -1015,7 +1145,17 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02op\"_\n" +
+	"\x02op\"\x8c\x02\n" +
+	"\x06Result\x12$\n" +
+	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04runs\x18\x03 \x01(\tR\x04runs\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x14\n" +
+	"\x05fault\x18\x05 \x01(\tR\x05fault\x12$\n" +
+	"\x05drops\x18\x06 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
+	"\bproducer\x18\a \x01(\tR\bproducer\x12\x1a\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12\x1a\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\"_\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
@@ -1061,68 +1201,74 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
-	(*Claim)(nil),                      // 2: tamp.wire.Claim
-	(*Grant)(nil),                      // 3: tamp.wire.Grant
-	(*Expire)(nil),                     // 4: tamp.wire.Expire
-	(*Narrow)(nil),                     // 5: tamp.wire.Narrow
-	(*Collected)(nil),                  // 6: tamp.wire.Collected
-	(*Reincarnate)(nil),                // 7: tamp.wire.Reincarnate
-	(*ReservePaths)(nil),               // 8: tamp.wire.ReservePaths
-	(*v1.CommitRequest)(nil),           // 9: tamp.v1.CommitRequest
-	(*v1.RenewRequest)(nil),            // 10: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 11: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 12: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 13: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
-	(*BackupStep)(nil),                 // 15: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 16: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 17: tamp.v1.RevokeCredentialRequest
-	(*v1.CreateTableRequest)(nil),      // 18: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 19: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 20: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 23: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 24: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 25: tamp.v1.SubmitJobRequest
-	(*v1.PollRequest)(nil),             // 26: tamp.v1.PollRequest
+	(*Result)(nil),                     // 2: tamp.wire.Result
+	(*Claim)(nil),                      // 3: tamp.wire.Claim
+	(*Grant)(nil),                      // 4: tamp.wire.Grant
+	(*Expire)(nil),                     // 5: tamp.wire.Expire
+	(*Narrow)(nil),                     // 6: tamp.wire.Narrow
+	(*Collected)(nil),                  // 7: tamp.wire.Collected
+	(*Reincarnate)(nil),                // 8: tamp.wire.Reincarnate
+	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
+	(*v1.CommitRequest)(nil),           // 10: tamp.v1.CommitRequest
+	(*v1.RenewRequest)(nil),            // 11: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 12: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 13: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 14: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 15: tamp.v1.DeclineRequest
+	(*BackupStep)(nil),                 // 16: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 17: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 18: tamp.v1.RevokeCredentialRequest
+	(*v1.CreateTableRequest)(nil),      // 19: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 20: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 21: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 22: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 23: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 24: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 25: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 26: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 27: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 28: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 29: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	9,  // 1: tamp.wire.Command.commit:type_name -> tamp.v1.CommitRequest
-	10, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	11, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	12, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	13, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	14, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	2,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	3,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	4,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	5,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	6,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	7,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	15, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	16, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	17, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	18, // 16: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	19, // 17: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	20, // 18: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	21, // 19: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	22, // 20: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	23, // 21: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	8,  // 22: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	24, // 23: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	25, // 24: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	26, // 25: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 1: tamp.wire.Command.commit:type_name -> tamp.v1.CommitRequest
+	2,  // 2: tamp.wire.Command.result:type_name -> tamp.wire.Result
+	11, // 3: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	12, // 4: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	13, // 5: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	14, // 6: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	15, // 7: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	7,  // 12: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	16, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	17, // 15: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	18, // 16: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	19, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	20, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	21, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	22, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	23, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	24, // 22: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 23: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	25, // 24: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	26, // 25: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	27, // 26: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	28, // 27: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	29, // 28: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1133,6 +1279,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
+		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
 		(*Command_Release)(nil),
 		(*Command_BeginIngest)(nil),
@@ -1163,7 +1310,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
