@@ -102,6 +102,23 @@ func TestThrottledIngestWaitsAsToldAndSaysWhyItGaveUp(t *testing.T) {
 	})
 }
 
+func TestAnIngestThatIsThrottledAgainAsksLessOften(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		begun := start(func() (*client.Ingest, error) { return c.BeginIngest(t.Context(), "t") })
+		frame := cluster.Expect("begin_ingest")
+		for _, ms := range []int{200, 400, 800, 1600, 1600} {
+			frame.Answer(&tampv1.Answer{Refusal: &tampv1.Refusal{Code: throttled, RetryAfterMs: 200}})
+			since, least := time.Now(), time.Duration(ms)*time.Millisecond
+			frame = cluster.Expect("begin_ingest")
+			took(t, since, least, least*3/2+100*time.Millisecond)
+		}
+		frame.Answer(scripted.Grant(1))
+		if _, err := begun(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestLeaseThatNobodyWaitsForIsHandedBack(t *testing.T) {
 	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		if _, err := c.BeginIngest(timeout(t, 500*time.Millisecond), "t"); !errors.Is(err, client.ErrUnknown) {

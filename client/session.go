@@ -29,6 +29,8 @@ const (
 	maxResendAfter = 16 * time.Second
 	// When many calls are overdue the cluster is slow, and a copy of each would make it slower.
 	maxCopiesPerTick = 2
+	// A short wait doubles each time that a call is throttled again, since refusing takes the leader's time too.
+	maxThrottleDoublings = 3
 	// A poll counts as lost this long after its wait should have ended.
 	pollGrace       = 2 * time.Second
 	defaultPollWait = 30 * time.Second
@@ -53,6 +55,7 @@ type call struct {
 	resends int
 	// throttled is the last refusal that it waited out.
 	throttled *tampv1.Refusal
+	throttles int
 }
 
 // A sending is one copy of a call on one stream.
@@ -300,7 +303,12 @@ func (s *session) retry(c *call, answer *tampv1.Answer) bool {
 	c.id = 0
 	if throttled {
 		c.throttled = answer.GetRefusal()
-		s.resting[c] = time.Now().Add(throttleWait(c.throttled))
+		wait := throttleWait(c.throttled)
+		if wait < time.Second {
+			wait <<= min(c.throttles, maxThrottleDoublings)
+		}
+		c.throttles++
+		s.resting[c] = time.Now().Add(wait)
 	} else {
 		s.push(c)
 	}
