@@ -14,7 +14,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func clientOf(t *testing.T, nodes ...*servertest.Node) *client.Client {
+func clientOf(t testing.TB, nodes ...*servertest.Node) *client.Client {
 	config := client.Config{InOrder: true}
 	for _, n := range nodes {
 		config.Addresses = append(config.Addresses, n.Address)
@@ -31,7 +31,7 @@ func ok[T any](value T, err error) T {
 }
 
 // addRuns ingests n runs of one row into random cells of "events".
-func addRuns(t *testing.T, c *client.Client, random *rand.Rand, n int) {
+func addRuns(t testing.TB, c *client.Client, random *rand.Rand, n int) {
 	ingest := ok(c.BeginIngest(t.Context(), "events"))
 	runs := make([]*tampv1.Run, n)
 	for i := range runs {
@@ -128,6 +128,33 @@ func TestAFollowerWaitsForAChangeOrADrop(t *testing.T) {
 		check(c.DropTable(ctx, "events", table.GetId()))
 		if _, err := next(); !client.IsRefused(err, notFound) {
 			t.Errorf("a drop gave %v", err)
+		}
+	}
+}
+
+// Each round commits one run, and then brings a listing up to date.
+func BenchmarkFollower(b *testing.B) {
+	for _, runs := range []int{1000, 200_000} {
+		c, random := clientOf(b, servertest.Start(b, 1, 1, 1, nil)...), rand.New(rand.NewPCG(1, 2))
+		ok(c.CreateTable(b.Context(), events))
+		for range runs / 1000 {
+			addRuns(b, c, random, 1000)
+		}
+		request := &tampv1.ListFilesRequest{Table: "events"}
+		f := c.Follow(request)
+		ok(f.Current(b.Context()))
+		for name, update := range map[string]func(){
+			"follow": func() { ok(f.Current(b.Context())) },
+			"list":   func() { ok(c.List(b.Context(), request)) },
+		} {
+			b.Run(fmt.Sprint(name, "/", runs), func(b *testing.B) {
+				for b.Loop() {
+					b.StopTimer()
+					addRuns(b, c, random, 1)
+					b.StartTimer()
+					update()
+				}
+			})
 		}
 	}
 }
