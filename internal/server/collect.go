@@ -15,7 +15,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// collect runs a collector and a keeper of backups for each of the node's replicas, from init until ctx ends.
+// collect runs a collector, retention and a keeper of backups for each of the node's replicas, from init until ctx ends.
 func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.Logger) {
 	select {
 	case <-n.Started():
