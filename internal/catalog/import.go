@@ -86,11 +86,12 @@ func CheckOutsideRoot(root string, run *tampv1.Run) error {
 func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
 	t := c.byName[req.GetTable()]
-	if req.GetId() == 0 && req.GetDryRun() {
+	switch {
+	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
-	} else if t == nil || t.table != req.GetId() {
+	case t == nil || t.table != req.GetId():
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
-	} else {
+	default:
 		outcome.Table = t.Info()
 	}
 	for i, run := range req.GetRuns() {
@@ -155,7 +156,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	return outcome
 }
 
-func (s *imports) write(w *snapshotWriter) {
+func (s *imports) writeUnneeded(w *snapshotWriter) {
 	if s.importedRuns > 0 {
 		for _, body := range s.unneeded.records {
 			w.string(body)

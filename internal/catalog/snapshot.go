@@ -148,7 +148,7 @@ func (w *snapshotWriter) table(im *Image) {
 		w.string(body)
 	}
 	w.string("")
-	im.imports.write(w)
+	im.writeUnneeded(w)
 	for _, k := range im.kept {
 		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
 	}
