@@ -45,6 +45,9 @@ func (c *Checker) addImport(at stamp, request *tampv1.ImportRequest, answer *Adm
 func (c *Checker) resolveImports() {
 	for _, l := range c.imports {
 		l.certain = l.certain || l.result.wasShown()
+		for _, r := range l.result.runs {
+			r.cut = c.firstCut(l.table, r, l.result.first.sent)
+		}
 	}
 }
 
