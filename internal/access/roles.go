@@ -78,8 +78,10 @@ var pageRules = map[string]rule{
 	"GET /healthz": public,
 	readyPattern:   public,
 	// The gateway turns these into gRPC calls, which are checked as such.
-	"/v1/":         everyone | inOutage,
-	"GET /metrics": readers | inOutage,
+	"/v1/":                  everyone | inOutage,
+	"GET /metrics":          readers | inOutage,
+	"GET /{$}":              readers | inOutage,
+	"GET /dashboard/{file}": readers | inOutage,
 }
 
 func ruleOfCall(call *tampv1.Call) rule {

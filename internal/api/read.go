@@ -31,9 +31,17 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 	err = read[tampv1.GetTableResponse]{
 		method: tampv1.Tamp_GetTable_FullMethodName, request: req,
 		local: func(shard uint32) error {
-			return s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
+			var image *catalog.JobImage
+			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
 				resp = &tampv1.GetTableResponse{Table: t.Info(), Sequence: t.Sequence(req.Producer)}
+				if req.Sketch {
+					image = t.JobImage()
+				}
 			})
+			if err == nil && req.Sketch {
+				resp.Sketch = image.Sketch(req.FirstCell)
+			}
+			return err
 		},
 		send: func(r *tampv1.GetTableResponse) error { resp = r; return nil },
 	}.ofTable(ctx, s, req.Table)

@@ -55,6 +55,7 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 	addresses := strings.Join(cluster.Addresses(), ",")
 	g := newGrid(out.stdout)
 	g.row("Coordinators", addresses)
+	g.row("Dashboard", "http://"+cluster.Addresses()[0]+"/")
 	g.row("Store", cluster.Settings.Store.Endpoint+" (keys in "+keysPath+")")
 	g.row("Workers", c.Workers)
 	g.row("Logs", filepath.Join(cluster.Dir, "logs"))

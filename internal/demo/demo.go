@@ -70,6 +70,8 @@ func Run(ctx context.Context, jobs int, out io.Writer) (err error) {
 		}
 	}()
 	fmt.Fprintf(out, "   Coordinators at %s, data in %s.\n", strings.Join(cluster.Addresses(), ", "), cluster.Dir)
+	// The first member leads, and will be killed.
+	fmt.Fprintf(out, "   Watch at http://%s/\n", cluster.Addresses()[1])
 	store, err := s3store.Open(cluster.Settings.Store, s3store.WithKeys(cluster.Credentials.AccessKey, cluster.Credentials.SecretKey))
 	if err != nil {
 		return err

@@ -37,9 +37,11 @@ var mayCall = map[string]string{
 }
 
 var mayBrowse = map[string]string{
-	"/metrics":          "reader writer",
-	"/debug/pprof/":     "",
-	"/debug/pprof/heap": "",
+	"/":                  "reader writer",
+	"/dashboard/main.js": "reader writer",
+	"/metrics":           "reader writer",
+	"/debug/pprof/":      "",
+	"/debug/pprof/heap":  "",
 	// Paths that nobody has given a role, or that only look like the gateway's.
 	"/no/such/page":           "",
 	"/v1%2Fstatus":            "",

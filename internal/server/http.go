@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrystone/tamp/internal/dashboard"
 	"github.com/quarrystone/tamp/internal/gateway"
 	"github.com/quarrystone/tamp/internal/metrics"
 	"github.com/quarrystone/tamp/internal/node"
@@ -21,6 +22,8 @@ func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, er
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", calls)
+	mux.HandleFunc("GET /{$}", dashboard.Serve)
+	mux.HandleFunc("GET /dashboard/{file}", dashboard.Serve)
 	mux.Handle("GET /healthz", probe(n.Stuck))
 	mux.Handle("GET /readyz", probe(n.Unfit))
 	mux.Handle("GET /metrics", metrics.Handler(func() *tampv1.NodeStatus {

@@ -70,6 +70,66 @@ func (MergeRule) EnumDescriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{0}
 }
 
+type RunState int32
+
+const (
+	RunState_RUN_STATE_UNSPECIFIED RunState = 0
+	RunState_RUN_STATE_FREE        RunState = 1
+	// Too large to be an input.
+	RunState_RUN_STATE_FULL    RunState = 2
+	RunState_RUN_STATE_MERGING RunState = 3
+	// Its job is between attempts.
+	RunState_RUN_STATE_WAITING     RunState = 4
+	RunState_RUN_STATE_QUARANTINED RunState = 5
+)
+
+// Enum value maps for RunState.
+var (
+	RunState_name = map[int32]string{
+		0: "RUN_STATE_UNSPECIFIED",
+		1: "RUN_STATE_FREE",
+		2: "RUN_STATE_FULL",
+		3: "RUN_STATE_MERGING",
+		4: "RUN_STATE_WAITING",
+		5: "RUN_STATE_QUARANTINED",
+	}
+	RunState_value = map[string]int32{
+		"RUN_STATE_UNSPECIFIED": 0,
+		"RUN_STATE_FREE":        1,
+		"RUN_STATE_FULL":        2,
+		"RUN_STATE_MERGING":     3,
+		"RUN_STATE_WAITING":     4,
+		"RUN_STATE_QUARANTINED": 5,
+	}
+)
+
+func (x RunState) Enum() *RunState {
+	p := new(RunState)
+	*p = x
+	return p
+}
+
+func (x RunState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RunState) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_tamp_v1_table_proto_enumTypes[1].Descriptor()
+}
+
+func (RunState) Type() protoreflect.EnumType {
+	return &file_proto_tamp_v1_table_proto_enumTypes[1]
+}
+
+func (x RunState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RunState.Descriptor instead.
+func (RunState) EnumDescriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
+}
+
 // When a table's runs are merged. A zero field takes its default.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -710,6 +770,223 @@ func (x *Run) GetPosition() uint64 {
 	return 0
 }
 
+// The shape of one version of a table, in a bounded size. A cell's depth is its number of runs.
+type Sketch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CellCount uint64                 `protobuf:"varint,1,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// The cells, in a listing's order, are cut into at most 256 bands. This is the greatest depth in each.
+	BandDepths   []uint64 `protobuf:"varint,2,rep,packed,name=band_depths,json=bandDepths,proto3" json:"band_depths,omitempty"`
+	CellsPerBand uint64   `protobuf:"varint,3,opt,name=cells_per_band,json=cellsPerBand,proto3" json:"cells_per_band,omitempty"`
+	// Up to 32: the deepest, deepest first, or else those asked for, in order.
+	Cells         []*CellSketch `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sketch) Reset() {
+	*x = Sketch{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sketch) ProtoMessage() {}
+
+func (x *Sketch) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
+func (*Sketch) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Sketch) GetCellCount() uint64 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
+func (x *Sketch) GetBandDepths() []uint64 {
+	if x != nil {
+		return x.BandDepths
+	}
+	return nil
+}
+
+func (x *Sketch) GetCellsPerBand() uint64 {
+	if x != nil {
+		return x.CellsPerBand
+	}
+	return 0
+}
+
+func (x *Sketch) GetCells() []*CellSketch {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type CellSketch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window    int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	Depth     uint64                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	Bytes     uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The oldest 100 at most, oldest first.
+	Runs          []*RunSketch `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellSketch) Reset() {
+	*x = CellSketch{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellSketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellSketch) ProtoMessage() {}
+
+func (x *CellSketch) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellSketch.ProtoReflect.Descriptor instead.
+func (*CellSketch) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CellSketch) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *CellSketch) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *CellSketch) GetDepth() uint64 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *CellSketch) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CellSketch) GetRuns() []*RunSketch {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RunSketch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bytes uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	State RunState               `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.v1.RunState" json:"state,omitempty"`
+	// The job that holds it, or 0.
+	Job           uint64 `protobuf:"varint,4,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunSketch) Reset() {
+	*x = RunSketch{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunSketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunSketch) ProtoMessage() {}
+
+func (x *RunSketch) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunSketch.ProtoReflect.Descriptor instead.
+func (*RunSketch) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RunSketch) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *RunSketch) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *RunSketch) GetState() RunState {
+	if x != nil {
+		return x.State
+	}
+	return RunState_RUN_STATE_UNSPECIFIED
+}
+
+func (x *RunSketch) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
@@ -778,10 +1055,36 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tamp.v1.FileR\x05files\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition*C\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x99\x01\n" +
+	"\x06Sketch\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +
+	"\vband_depths\x18\x02 \x03(\x04R\n" +
+	"bandDepths\x12$\n" +
+	"\x0ecells_per_band\x18\x03 \x01(\x04R\fcellsPerBand\x12)\n" +
+	"\x05cells\x18\x04 \x03(\v2\x13.tamp.v1.CellSketchR\x05cells\"\x96\x01\n" +
+	"\n" +
+	"CellSketch\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\x04R\x05depth\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12&\n" +
+	"\x04runs\x18\x05 \x03(\v2\x12.tamp.v1.RunSketchR\x04runs\"r\n" +
+	"\tRunSketch\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12'\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x11.tamp.v1.RunStateR\x05state\x12\x10\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job*C\n" +
 	"\tMergeRule\x12\x1a\n" +
 	"\x16MERGE_RULE_NEWEST_WINS\x10\x00\x12\x1a\n" +
-	"\x16MERGE_RULE_APPEND_ONLY\x10\x01B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x16MERGE_RULE_APPEND_ONLY\x10\x01*\x96\x01\n" +
+	"\bRunState\x12\x19\n" +
+	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eRUN_STATE_FREE\x10\x01\x12\x12\n" +
+	"\x0eRUN_STATE_FULL\x10\x02\x12\x15\n" +
+	"\x11RUN_STATE_MERGING\x10\x03\x12\x15\n" +
+	"\x11RUN_STATE_WAITING\x10\x04\x12\x19\n" +
+	"\x15RUN_STATE_QUARANTINED\x10\x05B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_table_proto_rawDescOnce sync.Once
@@ -795,29 +1098,36 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_table_proto_rawDescData
 }
 
-var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
-	(MergeRule)(0),    // 0: tamp.v1.MergeRule
-	(*Policy)(nil),    // 1: tamp.v1.Policy
-	(*TableSpec)(nil), // 2: tamp.v1.TableSpec
-	(*Table)(nil),     // 3: tamp.v1.Table
-	(*Retention)(nil), // 4: tamp.v1.Retention
-	(*Cells)(nil),     // 5: tamp.v1.Cells
-	(*File)(nil),      // 6: tamp.v1.File
-	(*Run)(nil),       // 7: tamp.v1.Run
+	(MergeRule)(0),     // 0: tamp.v1.MergeRule
+	(RunState)(0),      // 1: tamp.v1.RunState
+	(*Policy)(nil),     // 2: tamp.v1.Policy
+	(*TableSpec)(nil),  // 3: tamp.v1.TableSpec
+	(*Table)(nil),      // 4: tamp.v1.Table
+	(*Retention)(nil),  // 5: tamp.v1.Retention
+	(*Cells)(nil),      // 6: tamp.v1.Cells
+	(*File)(nil),       // 7: tamp.v1.File
+	(*Run)(nil),        // 8: tamp.v1.Run
+	(*Sketch)(nil),     // 9: tamp.v1.Sketch
+	(*CellSketch)(nil), // 10: tamp.v1.CellSketch
+	(*RunSketch)(nil),  // 11: tamp.v1.RunSketch
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
-	0, // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
-	1, // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
-	2, // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	4, // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	6, // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
+	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
+	3,  // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
+	5,  // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	7,  // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
+	10, // 5: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	11, // 6: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	1,  // 7: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -833,8 +1143,8 @@ func file_proto_tamp_v1_table_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_table_proto_rawDesc), len(file_proto_tamp_v1_table_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   7,
+			NumEnums:      2,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -691,7 +691,11 @@ type GetTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Also return this producer's last committed sequence.
-	Producer      string `protobuf:"bytes,2,opt,name=producer,proto3" json:"producer,omitempty"`
+	Producer string `protobuf:"bytes,2,opt,name=producer,proto3" json:"producer,omitempty"`
+	// Also return a sketch. It costs one pass over the table's runs.
+	Sketch bool `protobuf:"varint,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// With sketch: detail the cells from this one on, counted from 0 in a listing's order, and not the deepest.
+	FirstCell     *uint64 `protobuf:"varint,4,opt,name=first_cell,json=firstCell,proto3,oneof" json:"first_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,11 +744,26 @@ func (x *GetTableRequest) GetProducer() string {
 	return ""
 }
 
+func (x *GetTableRequest) GetSketch() bool {
+	if x != nil {
+		return x.Sketch
+	}
+	return false
+}
+
+func (x *GetTableRequest) GetFirstCell() uint64 {
+	if x != nil && x.FirstCell != nil {
+		return *x.FirstCell
+	}
+	return 0
+}
+
 type GetTableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// 0 if the producer has committed nothing.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence      uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sketch        *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +810,13 @@ func (x *GetTableResponse) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *GetTableResponse) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
 }
 
 type CreateTableRequest struct {
@@ -1947,13 +1973,18 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x04R\x04last\"C\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\"\x8e\x01\n" +
 	"\x0fGetTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"T\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\x12\x16\n" +
+	"\x06sketch\x18\x03 \x01(\bR\x06sketch\x12\"\n" +
+	"\n" +
+	"first_cell\x18\x04 \x01(\x04H\x00R\tfirstCell\x88\x01\x01B\r\n" +
+	"\v_first_cell\"}\n" +
 	"\x10GetTableResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"o\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
+	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\"o\n" +
 	"\x12CreateTableRequest\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
@@ -2120,27 +2151,28 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Refusal)(nil),                 // 38: tamp.v1.Refusal
 	(*Table)(nil),                   // 39: tamp.v1.Table
 	(*Run)(nil),                     // 40: tamp.v1.Run
-	(*TableSpec)(nil),               // 41: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 42: tamp.v1.Policy
-	(*Retention)(nil),               // 43: tamp.v1.Retention
-	(*Cells)(nil),                   // 44: tamp.v1.Cells
-	(*Job)(nil),                     // 45: tamp.v1.Job
-	(*Genesis)(nil),                 // 46: tamp.v1.Genesis
-	(*Settings)(nil),                // 47: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 48: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 49: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 50: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 51: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 52: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 53: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 54: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 55: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 56: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 57: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 58: tamp.v1.Credential
-	(*CredentialList)(nil),          // 59: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 60: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 61: tamp.v1.ClusterStatus
+	(*Sketch)(nil),                  // 41: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 42: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 43: tamp.v1.Policy
+	(*Retention)(nil),               // 44: tamp.v1.Retention
+	(*Cells)(nil),                   // 45: tamp.v1.Cells
+	(*Job)(nil),                     // 46: tamp.v1.Job
+	(*Genesis)(nil),                 // 47: tamp.v1.Genesis
+	(*Settings)(nil),                // 48: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 49: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 50: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 51: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 52: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 53: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 54: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 55: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 56: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 57: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 58: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 59: tamp.v1.Credential
+	(*CredentialList)(nil),          // 60: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 61: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 62: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2159,82 +2191,83 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	40, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
 	39, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	41, // 16: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	42, // 17: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	43, // 18: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	44, // 19: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	12, // 20: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	44, // 21: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	44, // 22: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	39, // 23: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	45, // 24: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 25: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	17, // 26: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	46, // 27: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	47, // 28: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 29: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	29, // 30: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	30, // 31: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	31, // 32: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	32, // 33: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	33, // 34: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	34, // 35: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 36: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 37: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 38: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 39: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	13, // 40: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	14, // 41: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	16, // 42: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	19, // 43: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	22, // 44: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	48, // 45: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	49, // 46: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	50, // 47: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	51, // 48: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	52, // 49: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	53, // 50: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	54, // 51: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	20, // 52: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 53: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	25, // 54: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	26, // 55: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	27, // 56: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	28, // 57: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 58: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	36, // 59: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	36, // 60: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	36, // 61: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	37, // 62: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	37, // 63: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	37, // 64: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 65: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 66: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	39, // 67: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	39, // 68: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	39, // 69: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	15, // 70: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	18, // 71: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	39, // 72: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	23, // 73: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	55, // 74: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	56, // 75: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	39, // 76: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	57, // 77: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	58, // 78: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	58, // 79: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	59, // 80: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	21, // 81: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	60, // 82: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	47, // 83: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	60, // 84: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	60, // 85: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	61, // 86: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	58, // [58:87] is the sub-list for method output_type
-	29, // [29:58] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	41, // 16: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	42, // 17: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	43, // 18: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	44, // 19: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	45, // 20: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	12, // 21: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	45, // 22: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	45, // 23: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	39, // 24: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	46, // 25: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 26: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	17, // 27: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	47, // 28: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	48, // 29: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 30: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	29, // 31: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	30, // 32: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	31, // 33: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	32, // 34: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	33, // 35: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	34, // 36: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 37: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 38: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 39: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 40: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	13, // 41: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	14, // 42: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	16, // 43: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	19, // 44: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	22, // 45: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	49, // 46: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	50, // 47: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	51, // 48: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	52, // 49: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	53, // 50: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	54, // 51: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	55, // 52: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	20, // 53: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 54: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	25, // 55: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	26, // 56: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	27, // 57: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	28, // 58: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 59: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	36, // 60: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	36, // 61: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	36, // 62: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	37, // 63: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	37, // 64: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	37, // 65: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 66: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 67: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	39, // 68: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	39, // 69: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	39, // 70: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	15, // 71: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	18, // 72: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	39, // 73: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	23, // 74: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	56, // 75: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	57, // 76: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	39, // 77: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	58, // 78: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	59, // 79: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	59, // 80: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	60, // 81: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	21, // 82: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	61, // 83: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	48, // 84: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	61, // 85: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	61, // 86: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	62, // 87: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	59, // [59:88] is the sub-list for method output_type
+	30, // [30:59] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2257,6 +2290,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		(*Call_Decline)(nil),
 	}
 	file_proto_tamp_v1_tamp_proto_msgTypes[4].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[7].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

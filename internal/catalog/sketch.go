@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"slices"
+	"sort"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	sketchBands = 256
+	sketchCells = 32
+	sketchRuns  = 100
+)
+
+// A JobImage is an Image that also knows which runs its jobs held. It never changes.
+type JobImage struct {
+	image *Image
+	holds []hold
+}
+
+type hold struct {
+	job       uint64
+	state     tampv1.RunState
+	positions []uint64
+}
+
+// JobImage takes time in proportion to the table's jobs, however many runs it has.
+func (t *Table) JobImage() *JobImage {
+	holds := make([]hold, len(t.jobList))
+	for i, j := range t.jobList {
+		holds[i] = hold{j.ID, tampv1.RunState_RUN_STATE_WAITING, j.positions}
+		if j.lease != nil {
+			holds[i].state = tampv1.RunState_RUN_STATE_MERGING
+		} else if j.Trouble.GetQuarantined() {
+			holds[i].state = tampv1.RunState_RUN_STATE_QUARANTINED
+		}
+	}
+	return &JobImage{t.Image(), holds}
+}
+
+type cellSize struct {
+	Cell
+	depth, bytes uint64
+}
+
+func (im *Image) cellSizes(yield func(cellSize) bool) {
+	var cell cellSize
+	for run := range im.Runs {
+		if cell.depth > 0 && cell.Cell != run.Cell {
+			if !yield(cell) {
+				return
+			}
+			cell = cellSize{}
+		}
+		cell = cellSize{run.Cell, cell.depth + 1, cell.bytes + run.Bytes}
+	}
+	if cell.depth > 0 {
+		yield(cell)
+	}
+}
+
+// Sketch details the cells from firstCell on, or the deepest if that is nil. It reads every run, so
+// it must not be called on the shard's loop.
+func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
+	s := &tampv1.Sketch{CellsPerBand: 1}
+	var chosen []cellSize
+	for cell := range im.image.cellSizes {
+		if firstCell == nil {
+			chosen = keepDeepest(chosen, cell)
+		} else if s.CellCount >= *firstCell && len(chosen) < sketchCells {
+			chosen = append(chosen, cell)
+		}
+		countCell(s, cell.depth)
+	}
+	shown := map[uint64]*tampv1.RunSketch{}
+	for _, cell := range chosen {
+		s.Cells = append(s.Cells, im.image.sketchCell(cell, shown))
+	}
+	for _, h := range im.holds {
+		for _, position := range h.positions {
+			if run := shown[position]; run != nil {
+				run.Job, run.State = h.job, h.state
+			}
+		}
+	}
+	return s
+}
+
+// keepDeepest keeps the earlier of two equally deep cells.
+func keepDeepest(deepest []cellSize, cell cellSize) []cellSize {
+	if len(deepest) == sketchCells {
+		if deepest[sketchCells-1].depth >= cell.depth {
+			return deepest
+		}
+		deepest = deepest[:sketchCells-1]
+	}
+	at := sort.Search(len(deepest), func(i int) bool { return deepest[i].depth < cell.depth })
+	return slices.Insert(deepest, at, cell)
+}
+
+// countCell adds a cell to the bands. The number of cells is not known ahead, so bands double when they run out.
+func countCell(s *tampv1.Sketch, depth uint64) {
+	if s.CellCount == sketchBands*s.CellsPerBand {
+		for i := range sketchBands / 2 {
+			s.BandDepths[i] = max(s.BandDepths[2*i], s.BandDepths[2*i+1])
+		}
+		s.BandDepths, s.CellsPerBand = s.BandDepths[:sketchBands/2], 2*s.CellsPerBand
+	}
+	if s.CellCount%s.CellsPerBand == 0 {
+		s.BandDepths = append(s.BandDepths, 0)
+	}
+	last := &s.BandDepths[len(s.BandDepths)-1]
+	*last = max(*last, depth)
+	s.CellCount++
+}
+
+// sketchCell also enters each run that it shows under its position.
+func (im *Image) sketchCell(cell cellSize, shown map[uint64]*tampv1.RunSketch) *tampv1.CellSketch {
+	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.depth, Bytes: cell.bytes}
+	for run := range im.runs.from(Place{Cell: cell.Cell}) {
+		if run.Cell != cell.Cell || len(out.Runs) == sketchRuns {
+			break
+		}
+		var s size
+		s.add(run)
+		sketch := &tampv1.RunSketch{Bytes: s.bytes, Files: s.files, State: tampv1.RunState_RUN_STATE_FREE}
+		if !im.Mergeable(run) {
+			sketch.State = tampv1.RunState_RUN_STATE_FULL
+		}
+		out.Runs, shown[run.Position] = append(out.Runs, sketch), sketch
+	}
+	return out
+}

@@ -1,0 +1,93 @@
+import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } from "./dom.js";
+import { bytes, count, plural, seconds, word } from "./units.js";
+
+const WORKERS_SHOWN = 100;
+
+export function summary({ id, genesis, members, ready, warnings }) {
+  const up = members.filter((member) => member.status).length;
+  const health = !ready ? badge("bad", "Not serving") : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
+  const self = genesis.members.find((member) => member.id === id);
+  return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name))];
+}
+
+const replicaTones = { leader: "accent", follower: "dim", candidate: "warn", recovering: "bad" };
+
+function replicas(member, shards) {
+  if (!member.status) return prose(dim(member.error));
+  return prose(member.status.shards.map((replica) => {
+    const state = word(replica.state);
+    const behind = Math.max(0, shards.find(({ shard }) => shard === replica.shard)?.applied_index - replica.applied_index);
+    const about = replica.recovery || `term ${replica.term}, applied ${count(replica.applied_index)}, ${count(behind)} behind`;
+    return badge(replicaTones[state] ?? "dim", `${replica.shard} ${state}`, about);
+  }), member.status.unfit !== "" && h("p", { class: "dim" }, member.status.unfit));
+}
+
+export function members({ members, shards }) {
+  const state = ({ status }) => (!status ? badge("bad", "down") : status.unfit ? badge("warn", "unfit") : badge("good", "up", status.build));
+  return [heading("Members"), grid(members, [
+    ["Name", (m) => name(m.name)],
+    ["", state],
+    ["Address", (m) => dim(name(m.address))],
+    ["Shards", (m) => replicas(m, shards), "wide"],
+    ["Heap", (m) => m.status && bytes(m.status.live_heap_bytes), "number"],
+    ["May stop", (m) => m.status && (m.stop_risk ? badge("warn", "no", m.stop_risk) : "yes")],
+  ])];
+}
+
+export function workers({ workers, worker_count, slots, idle_slots }) {
+  const shown = workers.toSorted((a, b) => b.blocked - a.blocked).slice(0, WORKERS_SHOWN);
+  const busy = (w) => Math.max(0, w.slots - w.idle_slots);
+  return [
+    heading("Workers", shown.length < worker_count && `${shown.length} of `, plural(worker_count, "worker"),
+      ` · ${count(Math.max(0, slots - idle_slots))} of ${plural(slots, "slot")} busy`),
+    grid(shown, [
+      ["Name", (w) => name(w.name)],
+      ["Build", (w) => [w.blocked && badge("bad", "blocked"), dim(name(w.build))]],
+      ["Formats", (w) => name(w.formats.join(", "))],
+      ["Door", (w) => name(w.door)],
+      ["Busy", (w) => `${busy(w)} / ${w.slots}`, "number"],
+      ["Jobs", (w) => count(w.jobs), "number"],
+    ], "No worker has called in the last 10 s. Start one with “tamp worker”."),
+  ];
+}
+
+export function totals({ totals: t, shards }) {
+  const backup = Number(shards.find(({ shard }) => shard === 0)?.backup_unix_ms);
+  return [heading("Catalog"), facts({
+    Tables: count(t.tables),
+    "Live files": count(t.files),
+    "Jobs committed": count(t.committed_jobs),
+    Ingested: bytes(t.ingested_bytes),
+    "Written by merges": bytes(t.merged_bytes),
+    "Garbage files": count(t.garbage_files),
+    "Held files": count(t.held_files),
+    "Quarantined runs": count(t.quarantined_runs),
+    "Expired leases": count(t.expired_leases),
+    "Last backup": backup ? `${seconds(Math.max(1, Math.round((Date.now() - backup) / 1000)))} ago` : "none",
+  })];
+}
+
+export function tables(list, ifEmpty) {
+  const most = Math.max(...list.map((t) => t.backlog_runs));
+  return grid(list, [
+    ["Table", (t) => [tableLink(t.spec.name), " ", t.merging_paused && badge("warn", "paused")], "wide"],
+    ["Backlog", (t) => count(t.backlog_runs), "number"],
+    ["", (t) => meter(t.backlog_runs, most)],
+    ["Jobs", (t) => count(t.jobs), "number"],
+    ["Files", (t) => count(t.files), "number"],
+    ["Size", (t) => bytes(t.bytes), "number"],
+  ], ifEmpty);
+}
+
+const jobTones = { running: "accent", waiting: "warn", quarantined: "bad" };
+
+export function failing({ jobs, more }) {
+  return [heading("Failing jobs", more && `the first ${jobs.length}; “tamp jobs” lists more`), grid(jobs, [
+    ["Table", (j) => tableLink(j.table)],
+    ["Job", (j) => j.job.id, "number"],
+    ["State", (j) => badge(jobTones[word(j.state)], word(j.state))],
+    ["Failures", (j) => j.failures, "number"],
+    ["Worker", (j) => [name(j.worker), " ", dim(name(j.build))]],
+    ["Reason", (j) => prose(h("bdi", {}, j.last_failure), j.bad_path !== "" && h("p", { class: "dim" }, j.bad_path)), "wide"],
+  ], "None.")];
+}

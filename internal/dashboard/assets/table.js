@@ -1,0 +1,96 @@
+import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "./dom.js";
+import { bytes, count, plural, seconds, word } from "./units.js";
+
+const findingTones = {
+  "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
+  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent",
+};
+
+const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
+
+const describe = (table) => facts({
+  Backlog: count(table.backlog_runs),
+  Jobs: count(table.jobs),
+  Runs: count(table.runs),
+  Files: count(table.files),
+  Rows: count(table.rows),
+  Size: bytes(table.bytes),
+  "Garbage files": count(table.garbage_files),
+  "Fan-in": table.spec.policy.fan_in,
+  "Full run": bytes(table.spec.policy.full_run_bytes),
+  "Quiet time": seconds(table.spec.policy.quiet_ms / 1000),
+});
+
+// The whole table from left to right. Each bar is a link to its cells.
+function bands(place, { band_depths: depths, cells_per_band: width, cells }) {
+  const deepest = Math.max(...depths);
+  const first = Number(place.cell);
+  return svg("svg", { class: "bands", viewBox: `0 0 ${depths.length} 1`, preserveAspectRatio: "none" }, depths.map((depth, i) => {
+    const height = Math.max(0.03, depth / deepest);
+    const chosen = (i + 1) * width > first && i * width < first + cells.length;
+    return svg("a", { href: linkTo({ table: place.table, cell: i * width }), class: chosen ? "chosen" : "", tabindex: -1 },
+      svg("title", {}, `${plural(width, "cell")} from number ${count(i * width + 1)}: up to ${plural(depth, "run")}`),
+      svg("rect", { class: "target", x: i, width: 1, height: 1 }),
+      svg("rect", { class: "depth", x: i, y: 1 - height, width: 0.8, height }));
+  }));
+}
+
+function pager({ table, cell }, { cells, cell_count }) {
+  const link = (text, to) => [" · ", h("a", { href: linkTo({ table, ...to }) }, text)];
+  if (cell === undefined) return [`the ${cells.length} with the most runs`, link("in order", { cell: 0 })];
+  const [first, end] = [Number(cell), Number(cell) + cells.length];
+  return [
+    cells.length > 0 ? `${count(first + 1)} to ${count(end)}` : "none this far",
+    first > 0 && link("earlier", { cell: Math.max(0, first - cells.length) }),
+    end < cell_count && link("later", { cell: end }),
+    link("most runs", {}),
+  ];
+}
+
+function runs(cell, smallest) {
+  const block = (run) => h("span", {
+    class: `run ${word(run.state)}`,
+    // Sizes in one cell differ by powers of the fan-in, so widths follow their logarithm.
+    style: { width: `${Math.round(7 + 4 * Math.log2(Math.max(1, run.bytes) / smallest))}px` },
+    title: `${bytes(run.bytes)} in ${plural(run.files, "file")}, ${runStates[word(run.state)]}${run.job > 0 ? `, job ${run.job}` : ""}`,
+  });
+  const hidden = cell.depth - cell.runs.length;
+  return h("div", { class: "runs" }, cell.runs.map(block), hidden > 0 && dim(`+${count(hidden)} newer`));
+}
+
+function picture(place, sketch) {
+  if (sketch.band_depths.length === 0) return h("p", { class: "dim" }, "The table has no files.");
+  const smallest = Math.max(1, Math.min(...sketch.cells.flatMap((cell) => cell.runs.map((run) => run.bytes))));
+  return [
+    heading(plural(sketch.cell_count, "cell"), "by partition, then window; a taller bar has more runs; click one to go there"),
+    bands(place, sketch),
+    h("div", { class: "heading" },
+      dim("Showing ", pager(place, sketch)),
+      h("div", { class: "legend" }, Object.entries(runStates).map(([state, text]) => dim(h("i", { class: `run ${state}` }), " ", text)))),
+    grid(sketch.cells, [
+      ["Partition", (cell) => (cell.partition ? name(cell.partition) : dim("none"))],
+      ["Window", (cell) => cell.window, "number"],
+      ["Size", (cell) => bytes(cell.bytes), "number"],
+      ["Runs", (cell) => count(cell.depth), "number"],
+      ["Oldest to newest; wider is larger", (cell) => runs(cell, smallest), "wide"],
+    ], ""),
+  ];
+}
+
+// Each of diagnosis and sketch is missing until it arrives, and an Error if its call failed.
+export function tableView(place, { diagnosis, sketch }) {
+  const table = diagnosis?.table;
+  const failures = new Set([diagnosis, sketch].filter((part) => part instanceof Error).map((error) => error.message));
+  return [
+    h("div", { class: "heading" },
+      h("h1", {}, h("bdi", {}, place.table)),
+      dim(table && [name(table.spec.format), ` · ${word(table.spec.merge_rule)} · version ${count(table.version)} · `], h("a", { href: "#" }, "back to the cluster"))),
+    [...failures].map((message) => notice("bad", message)),
+    diagnosis?.findings?.map(({ kind, text }) => {
+      const tone = findingTones[word(kind)] ?? "dim";
+      return notice(tone, badge(tone, word(kind)), " ", text);
+    }),
+    table && describe(table),
+    sketch?.cells && picture(place, sketch),
+  ];
+}
