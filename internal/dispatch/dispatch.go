@@ -31,6 +31,7 @@ type Dispatcher struct {
 	resting *btree.BTreeG[*rest]
 	retries retries
 
+	waited time.Duration
 	misses int
 	runs   []catalog.Run // Scratch.
 }
@@ -172,11 +173,16 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			delete(d.retries.due, c.job)
 		} else {
 			t.take(c, g)
+			d.waited = d.now - c.hint.since
 		}
 		return g
 	}
 	return nil
 }
+
+// Waited returns the age of the hint from which the last new job was planned. A hint that no slot was free
+// for may be older than the job's last input, so under a backlog this errs on the long side.
+func (d *Dispatcher) Waited() time.Duration { return d.waited }
 
 // turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
 // cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
@@ -190,7 +196,7 @@ func (t *table) take(c choice, g *wire.Grant) {
 		t.removeFresh(g.Positions[i])
 	}
 	if c.beyond != nil {
-		t.addFresh(hint{Place: c.beyond.Place, quiet: c.hint.quiet})
+		t.addFresh(hint{Place: c.beyond.Place, quiet: c.hint.quiet, since: c.hint.since})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 type hint struct {
 	catalog.Place
 	quiet bool
+	since time.Duration // When it became fresh. Only status uses it.
 }
 
 // freshHints are examined oldest first. Removing one only takes it out of the set, which is all
@@ -102,7 +103,7 @@ func (d *Dispatcher) rest(t *table, h hint, stretch []catalog.Run) {
 
 func (d *Dispatcher) wake(r *rest) {
 	d.removeHint(r.table, r.Position)
-	r.table.addFresh(hint{Place: r.Place, quiet: true})
+	r.table.addFresh(hint{Place: r.Place, quiet: true, since: d.now})
 }
 
 func (d *Dispatcher) wakeRested() {
@@ -130,7 +131,7 @@ func (d *Dispatcher) Freed(of *catalog.Table, around []catalog.Run) {
 		if !free(of, &around[i]) {
 			length = 0
 		} else if length++; length == 2 {
-			d.table(of).addFresh(hint{Place: around[i-1].Place})
+			d.table(of).addFresh(hint{Place: around[i-1].Place, since: d.now})
 		}
 	}
 	if !pressed(of) {
@@ -151,7 +152,7 @@ func (d *Dispatcher) Reserved(of *catalog.Table, s catalog.Span, around []catalo
 			d.removeHint(t, run.Position)
 			t.tentative.Set(run.Position, false)
 		} else if t.Merging() && free(of, run) {
-			t.addFresh(hint{Place: run.Place})
+			t.addFresh(hint{Place: run.Place, since: d.now})
 		}
 	}
 }
@@ -176,7 +177,7 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 		if !free(of, run) {
 			length = 0
 		} else if length++; length == 2 {
-			t.addFresh(hint{Place: previous})
+			t.addFresh(hint{Place: previous, since: d.now})
 		}
 		previous = run.Place
 	}

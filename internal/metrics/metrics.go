@@ -68,7 +68,7 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	s.gauge("worker_slots", "The slots of those workers.", slots)
 	s.gauge("blocked_workers", "Workers at this node's door whose build is blocked.", blocked)
 	s.histogram("commit_seconds", "From a result's arrival at this node until its verdict.", detail.CommitSeconds)
-	s.histogram("start_delay_seconds", "From the change that made a job possible until its first grant.", detail.StartDelaySeconds)
+	s.histogram("start_delay_seconds", "From the change that made a job possible until it was planned.", detail.StartDelaySeconds)
 	s.histogram("batch_commands", "Commands in each log entry that this node proposed.", detail.BatchCommands)
 }
 

@@ -184,6 +184,9 @@ func (l *leader) appendGrants(requests []request) []request {
 			l.answer(r, catalog.NoJob())
 			continue
 		}
+		if grant.GetJob() == 0 {
+			l.startDelays.Add(l.dispatcher.Waited())
+		}
 		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
 		requests = append(requests, r)
 	}

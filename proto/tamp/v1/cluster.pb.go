@@ -1109,7 +1109,7 @@ type NodeDetail struct {
 	// The histograms count since this process started.
 	// From a result's arrival at this node's door until its verdict, failovers included.
 	CommitSeconds *Histogram `protobuf:"bytes,3,opt,name=commit_seconds,json=commitSeconds,proto3" json:"commit_seconds,omitempty"`
-	// From the change that made a job possible until its first grant, while this node led.
+	// From the change that made a job possible until it was planned, while this node led. Under a backlog it errs on the long side.
 	StartDelaySeconds *Histogram `protobuf:"bytes,4,opt,name=start_delay_seconds,json=startDelaySeconds,proto3" json:"start_delay_seconds,omitempty"`
 	// Commands in each log entry, while this node led.
 	BatchCommands *Histogram `protobuf:"bytes,5,opt,name=batch_commands,json=batchCommands,proto3" json:"batch_commands,omitempty"`

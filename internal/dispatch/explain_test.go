@@ -1,0 +1,102 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func (r *rig) explains(table string, want ...string) {
+	r.Helper()
+	findings := r.Explain(r.catalog.Table(table))
+	if !slices.EqualFunc(findings, want, func(f *tampv1.Finding, text string) bool { return strings.Contains(f.GetText(), text) }) {
+		r.Fatalf("got %v, want %q", findings, want)
+	}
+}
+
+func TestExplainFollowsATableThroughItsStates(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 4, FullRunBytes: 1000, QuietMs: 60_000}, "t")
+	r.ingest("t", 0, 1, 1000, 1)
+	r.explains("t", "nothing to merge")
+	r.ingest("t", 1, 900, 1, 1)
+	r.explains("t", "window 1 has 3 runs in a row, and a job takes 4. If no more arrive, they merge in 1m0s")
+	r.SetTime(20 * time.Second)
+	r.ingest("t", 1, 1)
+	r.explains("t", "too unlike in size")
+	r.SetTime(79 * time.Second)
+	r.explains("t", "they merge in 1s")
+	r.SetTime(80 * time.Second)
+	r.explains("t", "A job is ready")
+	job := r.start()
+	r.explains("t", "under way: 1")
+	for range freeRetries {
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+		r.explains("t", "waits to be tried again", "A job is ready")
+		job = r.start()
+	}
+	r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+	r.explains("t", "is tried again in 1s")
+}
+
+func TestEachJobOfABacklogHasWaitedSinceTheIngest(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.SetTime(time.Second)
+	r.ingest("t", 0, ones(50)...)
+	for wait := range time.Duration(5) {
+		r.SetTime(time.Second + wait)
+		if r.start() == nil || r.Waited() != wait {
+			t.Fatalf("a job waited %v, not %v", r.Waited(), wait)
+		}
+	}
+}
+
+func TestWorstTablesFollowTheirBacklogs(t *testing.T) {
+	var names []string
+	for i := range 50 {
+		names = append(names, fmt.Sprint("t", i))
+	}
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, names...)
+	for i, name := range names {
+		r.ingest(name, 0, ones(1+i*37%50)...)
+	}
+	for job := r.start(); job != nil; job = r.start() {
+		var want, got []uint64
+		for _, name := range names {
+			if backlog := r.catalog.Table(name).Backlog(); backlog > 0 {
+				want = append(want, backlog)
+			}
+		}
+		slices.Sort(want)
+		slices.Reverse(want)
+		for _, table := range r.catalog.Worst() {
+			got = append(got, table.GetBacklogRuns())
+		}
+		if want = want[:min(len(want), 20)]; !slices.Equal(got, want) {
+			t.Fatalf("the worst backlogs are %v, not %v", want, got)
+		}
+		r.merge(job)
+	}
+}
+
+func BenchmarkStatusOfManyTables(b *testing.B) {
+	for _, tables := range []int{100, 100_000} {
+		var names []string
+		for i := range tables {
+			names = append(names, fmt.Sprint("t", i))
+		}
+		r := newRig(b, nil, names...)
+		for _, name := range names {
+			r.ingest(name, 0, ones(5)...)
+		}
+		b.Run(fmt.Sprint(tables), func(b *testing.B) {
+			for b.Loop() {
+				r.catalog.Worst()
+				r.Explain(r.catalog.Table("t7"))
+			}
+		})
+	}
+}
