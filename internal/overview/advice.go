@@ -13,8 +13,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// shards words a list of shards: "shard 2" or "shards 0, 1 and 4".
+// shards words a list of shards: "shard 2", "shards 0, 1 and 4", or "9 shards".
 func shards(ids []uint32) string {
+	if len(ids) > 4 {
+		return fmt.Sprint(len(ids), " shards")
+	}
 	words := make([]string, len(ids))
 	for i, id := range ids {
 		words[i] = fmt.Sprint(id)
