@@ -10,9 +10,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (r *rig) explains(table string, want ...string) {
+func (r *rig) explains(want ...string) {
 	r.Helper()
-	findings := r.Explain(r.catalog.Table(table))
+	findings := r.Explain(r.catalog.Table("t"))
 	if !slices.EqualFunc(findings, want, func(f *tampv1.Finding, text string) bool { return strings.Contains(f.GetText(), text) }) {
 		r.Fatalf("got %v, want %q", findings, want)
 	}
@@ -21,25 +21,25 @@ func (r *rig) explains(table string, want ...string) {
 func TestExplainFollowsATableThroughItsStates(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 4, FullRunBytes: 1000, QuietMs: 60_000}, "t")
 	r.ingest("t", 0, 1, 1000, 1)
-	r.explains("t", "nothing to merge")
+	r.explains("nothing to merge")
 	r.ingest("t", 1, 900, 1, 1)
-	r.explains("t", "window 1 has 3 runs in a row, and a job takes 4. If no more arrive, they merge in 1m0s")
+	r.explains("window 1 has 3 runs in a row, and a job takes 4. If no more arrive, they merge in 1m0s")
 	r.SetTime(20 * time.Second)
 	r.ingest("t", 1, 1)
-	r.explains("t", "too unlike in size")
+	r.explains("too unlike in size")
 	r.SetTime(79 * time.Second)
-	r.explains("t", "they merge in 1s")
+	r.explains("they merge in 1s")
 	r.SetTime(80 * time.Second)
-	r.explains("t", "A job is ready")
+	r.explains("A job is ready")
 	job := r.start()
-	r.explains("t", "under way: 1")
+	r.explains("under way: 1")
 	for range freeRetries {
 		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
-		r.explains("t", "waits to be tried again", "A job is ready")
+		r.explains("waits to be tried again", "A job is ready")
 		job = r.start()
 	}
 	r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
-	r.explains("t", "is tried again in 1s")
+	r.explains("is tried again in 1s")
 }
 
 func TestEachJobOfABacklogHasWaitedSinceTheIngest(t *testing.T) {
