@@ -49,6 +49,7 @@ type Catalog struct {
 	leases   leaseSet
 	waiting  map[uint64]*Job
 	verdicts verdictMemory
+	builds   buildList
 	ledger   ledger
 	backups  backups
 

@@ -80,7 +80,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 			s = Span{Cell: run.Cell, First: t.lastPosition}
 		}
 		s.Last = t.lastPosition
-		c.buf = appendPlaced(c.buf, run, s.last(), from)
+		c.buf = appendPlaced(c.buf, run, s.last(), from, noBuild)
 	}
 	if len(c.buf) > 0 {
 		c.replaceRuns(t, s, c.buf)
@@ -115,7 +115,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 	c.buf = c.buf[:0]
 	for run := range eachRun(packed) {
 		if out.files > 0 {
-			c.buf = appendPlaced(c.buf, run, output, from)
+			c.buf = appendPlaced(c.buf, run, output, from, c.numberBuild(t, j.build))
 		}
 	}
 	for _, s := range j.spans {

@@ -33,6 +33,9 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastDueMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastDueMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
+	for _, name := range h.GetBuilds() {
+		c.builds.number(name)
+	}
 	r.repeat(h.GetTables(), c.loadTable)
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
@@ -61,7 +64,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t := c.addTable(c.tableID(c.lastTable), h.GetSpec())
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
-	t.revision = h.GetRevision()
+	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.retention, t.forced, t.lastAlter = h.GetRetention(), h.GetForced(), h.GetLastAlter()
 	if t.dropped {
 		c.droppedIDs[t.spec.GetName()] = t.table

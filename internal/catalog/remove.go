@@ -101,7 +101,10 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	c.discard(t, string(appendRun(nil, run.Place, from, files[i:i+1], prefixLen)), Place{}, origin{})
 	var rest []byte
 	if files = slices.Delete(files, i, i+1); len(files) > 0 {
-		rest = appendRun(nil, run.Place, from, files, prefixLen)
+		_, build := run.build()
+		for shorter := range eachRun(string(appendRun(nil, run.Place, from, files, prefixLen))) {
+			rest = appendPlaced(nil, shorter, run.Place, from, build)
+		}
 	}
 	c.replaceRuns(t, run.Span(), rest)
 	// The run may have held the only hint of those beside it.
@@ -173,7 +176,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 	at := j.spans[0].first()
 	c.discard(t, j.inputs, at, from)
 	for run := range eachRun(req.GetRuns()) {
-		c.replaceRuns(t, j.spans[0], appendPlaced(nil, run, at, from))
+		c.replaceRuns(t, j.spans[0], appendPlaced(nil, run, at, from, noBuild))
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ type origin struct {
 
 // A Run is a view of one packed record:
 //
-//	length, partition, window, position, bytes, incarnation (4 bytes), counter, files
+//	length, partition, window, position, bytes, incarnation (4 bytes), counter, build, files
 //	file: name, bytes, rows, min key, max key, digest length (0 or 8), digest, blob
 //
 // Numbers are varints, and strings follow their lengths. A path is made from the origin and the name.
@@ -82,7 +82,7 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 	start := len(b)
 	b = appendPlace(b, at)
 	b = binary.AppendUvarint(b, bytes)
-	b = appendOrigin(b, from)
+	b = append(appendOrigin(b, from), noBuild)
 	for _, f := range files {
 		b = appendString(b, f.GetPath()[prefixLen:])
 		b = binary.AppendUvarint(b, f.GetBytes())
@@ -99,13 +99,12 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 	return frame(b, start)
 }
 
-// appendPlaced packs a run again, with a place and an origin.
-func appendPlaced(b []byte, run *Run, at Place, from origin) []byte {
+// appendPlaced packs a run again, with a place, an origin and the number of the build that wrote it.
+func appendPlaced(b []byte, run *Run, at Place, from origin, build uint64) []byte {
 	start := len(b)
 	b = appendOrigin(binary.AppendUvarint(appendPlace(b, at), run.Bytes), from)
-	r := reader{run.record, run.filing}
-	r.origin()
-	return frame(append(b, r.rest()...), start)
+	r, _ := run.build()
+	return frame(append(binary.AppendUvarint(b, build), r.rest()...), start)
 }
 
 func appendCell(b []byte, cell Cell) []byte {
@@ -173,12 +172,20 @@ func (run *Run) origin() origin {
 	return r.origin()
 }
 
+// build returns a reader at the run's first file, and the number of the build that wrote the run.
+func (run *Run) build() (reader, uint64) {
+	r := reader{run.record, run.filing}
+	r.origin()
+	build := r.uvarint()
+	return r, build
+}
+
 // files yields the run's files in key order. The file is reused.
 func (run *Run) files() func(yield func(*file) bool) {
 	return func(yield func(*file) bool) {
 		var f file
-		r := reader{run.record, run.filing}
-		for r.origin(); r.more(); {
+		r, _ := run.build()
+		for r.more() {
 			if r.file(&f); !yield(&f) {
 				return
 			}
@@ -216,6 +223,7 @@ func Unpack(packed, root string, table uint64) []*tampv1.Run {
 // An unpacker makes API messages in blocks, since allocation is most of their cost.
 type unpacker struct {
 	folder
+	builds   []string // Only a listing names them.
 	sizeHint int
 	block    []unpacked
 	bytes    []byte
@@ -244,6 +252,9 @@ func (u *unpacker) run(run *Run, keep func(*file) bool) *tampv1.Run {
 		if out == nil {
 			out = &next.run
 			out.Partition, out.Window, out.Position, out.Files = run.Partition, run.Window, run.Position, next.files[:0]
+			if len(u.builds) > 0 {
+				out.Build = buildOf(run, u.builds)
+			}
 		}
 		m := &next.file
 		m.Path, m.Bytes, m.Rows = u.path(from, f.name), f.bytes, f.rows

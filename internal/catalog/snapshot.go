@@ -55,6 +55,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 	}
 	f.header = &wire.CatalogHeader{
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
+		Builds: c.builds.names,
 		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),

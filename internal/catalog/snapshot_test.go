@@ -32,7 +32,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 		table := c.Table("t")
 		window, first := int64(table.lastPosition), table.lastPosition+1
 		commit(one(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}), window, 1, "a", "b")
-		grant := &wire.Grant{Table: table.ID(), Window: window, Positions: []uint64{first, first + 1}, Call: first}
+		grant := &wire.Grant{Table: table.ID(), Window: window, Positions: []uint64{first, first + 1}, Call: first, Build: []string{"", "v1", "v2"}[i%3]}
 		if lease := one(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}); i < n-1 {
 			commit(lease, 0, 2, "c")
 		}

@@ -41,6 +41,7 @@ type tableState struct {
 	runs      runList
 	producers *btree.Map[string, uint64]
 	garbage   garbageLog
+	builds    []string // The catalog's, as of the last job to commit here.
 	imports
 	kept []keptRuns // Images share it, so it is only appended to or replaced.
 

@@ -45,6 +45,7 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 type filesCmd struct {
 	tableArg
 	filterFlags
+	Build string `commandLineOnly:"" help:"Only the runs that this build of the worker merged."`
 	connectFlags
 	jsonFlag
 }
@@ -64,6 +65,9 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 		err := conn.ListParts(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
 			silence.Stop()
 			defer silence.Reset(c.Timeout)
+			if c.Build != "" {
+				part.Runs = slices.DeleteFunc(part.Runs, func(run *tampv1.Run) bool { return run.Build != c.Build })
+			}
 			if c.JSON {
 				return printJSONLines(out.stdout, part.Runs)
 			}

@@ -88,8 +88,10 @@ type CatalogHeader struct {
 	Leases       uint64                 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	VerdictPages uint64                 `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
 	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
-	LedgerPages   uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
-	Backups       *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
+	LedgerPages uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
+	Backups     *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
+	// Runs name these by their places, from 1.
+	Builds        []string `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *CatalogHeader) GetLedgerPages() uint64 {
 func (x *CatalogHeader) GetBackups() *Backups {
 	if x != nil {
 		return x.Backups
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetBuilds() []string {
+	if x != nil {
+		return x.Builds
 	}
 	return nil
 }
@@ -1117,7 +1126,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x8f\x04\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa7\x04\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1134,7 +1143,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12#\n" +
 	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
 	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
-	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\"\xc5\x01\n" +
+	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12\x16\n" +
+	"\x06builds\x183 \x03(\tR\x06builds\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +

@@ -707,7 +707,9 @@ type Run struct {
 	// In key order.
 	Files []*File `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// Set by Tamp. Within a cell, a higher position is newer.
-	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// Set by Tamp, in a listing: the build of the worker that merged it, if that named one.
+	Build         string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *Run) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Run) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 // The shape of one version of a table, in a bounded size. A cell's depth is its number of runs.
@@ -1050,12 +1059,13 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\amax_key\x18\x05 \x01(\fR\x06maxKey\x12\x1b\n" +
 	"\x06digest\x18\x06 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12\x12\n" +
 	"\x04blob\x18\a \x01(\fR\x04blobB\t\n" +
-	"\a_digest\"|\n" +
+	"\a_digest\"\x92\x01\n" +
 	"\x03Run\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tamp.v1.FileR\x05files\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\x99\x01\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\"\x99\x01\n" +
 	"\x06Sketch\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +
