@@ -10,13 +10,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (r *rig) alterNow(req *tampv1.AlterTableRequest) *tampv1.Table {
+func (r *rig) alterNow(req *tampv1.AlterTableRequest) {
 	seen := r.catalog.Table("t").Info()
 	req.Table, req.Id, req.Revision = "t", seen.GetId(), seen.GetRevision()
-	return r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}).GetTable()
+	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 }
-
-func (r *rig) runsOfT() uint64 { return r.catalog.Table("t").Info().GetRuns() }
 
 func TestAForcedMergeEndsAtOneRunAndOutlivesItsLeader(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 4}, "t")
@@ -30,8 +28,8 @@ func TestAForcedMergeEndsAtOneRunAndOutlivesItsLeader(t *testing.T) {
 	r.merge(r.start())
 	r.Dispatcher = New(r.catalog)
 	r.Lead()
-	if r.drain(); r.runsOfT() != 8+1 {
-		t.Fatalf("%d runs are left", r.runsOfT())
+	if r.drain(); r.runs("t") != 8+1 {
+		t.Fatalf("%d runs are left", r.runs("t"))
 	}
 	r.ingest("t", 1, 1)
 	if jobs := r.drain(); jobs != 0 {
@@ -45,8 +43,8 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 		r.ingest("t", 0, 1, 1, 1, 1)
 		path := fmt.Sprint("tamp/00000001/64/1-", removed)
 		r.alterNow(&tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: path, Force: true}})
-		if r.drain(); r.runsOfT() != 1 {
-			t.Errorf("without run %d, %d runs are left", removed, r.runsOfT())
+		if r.drain(); r.runs("t") != 1 {
+			t.Errorf("without run %d, %d runs are left", removed, r.runs("t"))
 		}
 	}
 }

@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config, tables []string, wholeRoot bool) (T
 	for _, name := range tables {
 		group.Go(func() error {
 			// Of all tables, one that was dropped meanwhile is no loss.
-			if err := v.table(groupCtx, name); err != nil && !(wholeRoot && isNotFound(err)) {
+			if err := v.table(groupCtx, name); err != nil && (!wholeRoot || !isNotFound(err)) {
 				return fmt.Errorf("table %q: %w", name, err)
 			}
 			return nil
