@@ -265,6 +265,11 @@ func once[T any](caller *process, timeout time.Duration, done func(*T)) func(*T)
 
 // command makes a plain call, in a session of its own. Its outcome is nil if none came in time.
 func command(caller *process, s *server, cmd *wire.Command, done func(*wire.Outcome)) {
+	commandTo(caller, s, nil, cmd, done)
+}
+
+// commandTo is command for a given shard, unless that is nil.
+func commandTo(caller *process, s *server, shard *uint32, cmd *wire.Command, done func(*wire.Outcome)) {
 	reply := once(caller, patience, done)
 	if s == nil {
 		return
@@ -274,6 +279,9 @@ func command(caller *process, s *server, cmd *wire.Command, done func(*wire.Outc
 		if refusal != nil {
 			s.fail("a door refuses %v: %v", cmd, refusal)
 			return
+		}
+		if shard != nil {
+			call.Shard = *shard
 		}
 		session := s.door.Open(s.clock(), s.Uint64()|1, 0, func(outcomes []*wire.Outcome, _ bool) {
 			for _, outcome := range outcomes {

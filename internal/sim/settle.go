@@ -154,6 +154,9 @@ func (w *world) unfinished() string {
 			return fmt.Sprintf("shard %d has %d leases, %d running and %d waiting jobs, %d runs to merge and %d files of garbage",
 				g.id, s.GetOpenLeases(), s.GetRunningJobs(), s.GetWaitingJobs(), s.GetBacklogRuns(), s.GetGarbageFiles())
 		}
+		if b := leader.shard.Catalog().Backups(); len(b.GetHolds()) > 0 || b.GetReleaseFrom() != 0 {
+			return fmt.Sprintf("shard %d still holds files for backups", g.id)
+		}
 		for _, h := range hosts {
 			if !h.recovered || h.status.Applied != leader.status.Last {
 				return fmt.Sprintf("%v has not caught up", h)

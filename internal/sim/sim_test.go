@@ -43,6 +43,7 @@ func TestSeeds(t *testing.T) {
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
+		"checked: deletes beside a backup", "a backup's files released",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}

@@ -29,6 +29,8 @@ type store struct {
 	// imported holds the table of each object that was offered for import, and released those that may go.
 	imported map[string]uint64
 	released map[string]bool
+	// backups holds the paths that each backup names, by its number.
+	backups map[uint64]map[string]bool
 }
 
 type object struct {
@@ -43,6 +45,7 @@ func (w *world) startStore() {
 	s := &w.store
 	s.objects, s.lost, s.sole = map[string]*object{}, map[string]*object{}, map[string]bool{}
 	s.imported, s.released = map[string]uint64{}, map[string]bool{}
+	s.backups = map[uint64]map[string]bool{}
 	// The first table of the first shard has this id.
 	const table = catalog.MaxShards
 	own := w.plan.genesis.GetIncarnation()
@@ -84,6 +87,7 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 }
 
 func (w *world) remove(path string) {
+	w.checkNotBackedUp(path)
 	if name, _ := catalog.ParsePath(root, path); w.store.sole[path] && !w.dropped[name.Table] && !w.dropped[w.store.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
 	}

@@ -72,6 +72,7 @@ func (w *world) start() {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
 	}
+	w.startClient("archivist", startArchivist)
 	w.startFaults()
 }
 
@@ -244,6 +245,7 @@ func (w *world) drawPlan() *plan {
 			Settings: &tampv1.Settings{
 				LeaseMs: pick[uint64](w, 900, 1500, 2400), DeleteDelayMs: pick[uint64](w, 1, 300, 1500),
 				VerdictMemoryMs: pick[uint64](w, 500, 600_000), NoProgressMs: 4000, MaxPinMs: 4000, Root: root,
+				Store: &tampv1.Store{Endpoint: "http://store.invalid", Bucket: "simulated"},
 			},
 		},
 		writers: 1 + w.IntN(3), workers: 2 + w.IntN(2), slots: 1 + w.IntN(3),

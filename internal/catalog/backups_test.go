@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A backedUp is a catalog with a store and one table, whose id is MaxShards.
+type backedUp struct {
+	*Catalog
+	calls uint64
+}
+
+func newBackedUp() *backedUp {
+	c := &backedUp{Catalog: New(0, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}})}
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	return c
+}
+
+func (c *backedUp) do(commands ...*wire.Command) *wire.Outcome {
+	return c.Apply(&wire.Entry{Commands: commands})[0]
+}
+
+func stepOf(kind wire.BackupStep_Kind, number uint64) *wire.Command {
+	return &wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Number: number, Request: number, WallMs: 1}}}
+}
+
+func (c *backedUp) end(number uint64) (longest time.Duration) {
+	c.do(stepOf(wire.BackupStep_KIND_EXPIRE, number), stepOf(wire.BackupStep_KIND_FORGET, number))
+	for c.Backups().ReleaseFrom != 0 {
+		start := time.Now()
+		c.do(stepOf(wire.BackupStep_KIND_RELEASE, 0))
+		longest = max(longest, time.Since(start))
+	}
+	return longest
+}
+
+// resultOf returns the commit of so many runs, of one file each.
+func resultOf(lease *tampv1.Lease, runs int, rows uint64) *wire.Command {
+	req := &tampv1.CommitRequest{Token: lease.GetToken()}
+	for i := range runs {
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint(Prefix("tamp", MaxShards, req.Token), i, ".sst"), Bytes: 1, Rows: rows}}})
+	}
+	return &wire.Command{Op: &wire.Command_Commit{Commit: req}}
+}
+
+func (c *backedUp) beginIngest(runs int) *wire.Command {
+	return resultOf(c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease(), runs, 1)
+}
+
+// beginJob returns nil if the runs are not free.
+func (c *backedUp) beginJob(positions []uint64) *wire.Command {
+	c.calls++
+	grant := c.do(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: positions, Session: 1, Call: c.calls}}})
+	if grant.GetLease() == nil {
+		return nil
+	}
+	return resultOf(grant.GetLease(), 1, sumInputs(grant.GetPackedInputs()).rows)
+}
+
+func liveIn(c *Catalog) (paths map[string]bool, positions []uint64) {
+	paths = map[string]bool{}
+	c.TableByID(MaxShards).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		paths[run.Files[0].Path], positions = true, append(positions, run.Position)
+		return true
+	})
+	return paths, positions
+}
+
+func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
+	mostKept := 0
+	for seed := range uint64(30) {
+		c, random := newBackedUp(), rand.New(rand.NewPCG(seed, 0))
+		named, everLive := map[uint64]map[string]bool{}, map[string]bool{}
+		var pending []*wire.Command
+		someResults := func() []*wire.Command {
+			n := random.IntN(len(pending) + 1)
+			results := slices.Clone(pending[:n])
+			pending = pending[n:]
+			return results
+		}
+		for step := range 150 {
+			_, positions := liveIn(c.Catalog)
+			switch n := random.IntN(10); {
+			case step == 120:
+				c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}})
+			case n < 2 && step < 120:
+				pending = append(pending, c.beginIngest(3))
+			case n < 5 && len(positions) > 2:
+				i := random.IntN(len(positions) - 2)
+				if result := c.beginJob(positions[i : i+3]); result != nil {
+					pending = append(pending, result)
+				}
+			case n < 8:
+				c.Apply(&wire.Entry{Commands: someResults()})
+			case n == 8:
+				// Results on both sides of the begin share its entry.
+				number := c.Backups().Last + 1
+				c.do(slices.Concat(someResults(), []*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number)}, someResults())...)
+				c.Apply(&wire.Entry{Commands: someResults()})
+				var saved bytes.Buffer
+				if _, err := c.FrozenForBackup().WriteTo(&saved); err != nil {
+					t.Fatal(err)
+				}
+				loaded, err := Load(&saved)
+				if err != nil {
+					t.Fatal(err)
+				}
+				named[number], _ = liveIn(loaded)
+				maps.Copy(everLive, named[number])
+				c.do(stepOf(wire.BackupStep_KIND_COMPLETE, number))
+			case step%2 == 0:
+				// A backup that fails in the entry that began it must not hide the holds before it.
+				number := c.Backups().Last + 1
+				c.do(slices.Concat([]*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number), stepOf(wire.BackupStep_KIND_FAIL, number)}, someResults())...)
+				c.Apply(&wire.Entry{Commands: someResults()})
+				c.end(number)
+			case len(named) > 2:
+				number := slices.Sorted(maps.Keys(named))[random.IntN(len(named))]
+				delete(named, number)
+				c.end(number)
+			}
+			c.Catalog = reloaded(t, c.Catalog)
+
+			table, want, kept := c.TableByID(MaxShards), map[string]bool{}, map[string]bool{}
+			live, _ := liveIn(c.Catalog)
+			for _, paths := range named {
+				maps.Copy(want, paths)
+			}
+			maps.DeleteFunc(want, func(path string, _ bool) bool { return live[path] })
+			for from, name := range table.keptFiles {
+				kept[table.path(from, name)] = true
+			}
+			if mostKept = max(mostKept, len(kept)); !maps.Equal(kept, want) {
+				t.Fatalf("seed %d, step %d: keeps %v, want %v", seed, step, kept, want)
+			}
+			// Nothing is collected here, so a file that the table has forgotten has leaked.
+			maps.Copy(everLive, live)
+			if lost := c.Sweep([]uint64{MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
+				t.Fatalf("seed %d, step %d: %v are neither live, kept nor garbage", seed, step, lost)
+			}
+		}
+	}
+	if mostKept < 10 {
+		t.Errorf("at most %d files were ever kept", mostKept)
+	}
+}
+
+func TestALateViewOfTheRegisterNeitherRevivesNorEndsAHold(t *testing.T) {
+	register, follower := newBackedUp(), newBackedUp()
+	var views []*wire.Command
+	for _, step := range []*wire.Command{
+		stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_FAIL, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1),
+		stepOf(wire.BackupStep_KIND_FORGET, 1), stepOf(wire.BackupStep_KIND_BEGIN, 1),
+		stepOf(wire.BackupStep_KIND_BEGIN, 2), stepOf(wire.BackupStep_KIND_COMPLETE, 2),
+		stepOf(wire.BackupStep_KIND_FAIL, 2), stepOf(wire.BackupStep_KIND_FORGET, 2),
+	} {
+		register.do(step)
+		views = append(views, &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Backups())}})
+	}
+	for _, view := range slices.Concat(views, views) {
+		follower.do(view)
+	}
+	follower.do(views[0])
+	for _, c := range []*backedUp{register, follower} {
+		if holds := c.Backups().Holds; len(holds) != 1 || holds[0].Number != 2 || holds[0].State != wire.BackupState_BACKUP_STATE_COMPLETE || c.FrozenForBackup() != nil {
+			t.Errorf("holds %v, want only backup 2, complete", holds)
+		}
+	}
+}
+
+// BenchmarkBackupHold merges b.N jobs of ten files, which a backup names or does not, and then ends the hold.
+func BenchmarkBackupHold(b *testing.B) {
+	for _, held := range []string{"none", "others", "inputs"} {
+		b.Run(held, func(b *testing.B) {
+			c := newBackedUp()
+			backUp := func() { c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1)) }
+			if held == "others" {
+				backUp()
+			}
+			for range b.N {
+				c.do(c.beginIngest(10))
+			}
+			if held == "inputs" {
+				backUp()
+			}
+			b.ResetTimer()
+			for i := range uint64(b.N) {
+				p := 10 * i
+				c.do(c.beginJob([]uint64{p + 1, p + 2, p + 3, p + 4, p + 5, p + 6, p + 7, p + 8, p + 9, p + 10}))
+			}
+			b.StopTimer()
+			b.ReportMetric(float64(c.end(1).Microseconds()), "µs/longest-release")
+		})
+	}
+}
