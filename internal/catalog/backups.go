@@ -23,8 +23,8 @@ const (
 
 type backups struct {
 	*wire.Backups // Replaced, never changed.
-	// The newest hold was taken in the entry being applied. It comes into force at that entry's end.
-	opening bool
+	// If not 0, the holds from this number on were taken in the entry being applied. They come into force at its end.
+	opening uint64
 	// The state as of the newest hold, while its backup runs. A replica that loaded a later snapshot has none.
 	frozen io.WriterTo
 }
@@ -100,7 +100,7 @@ func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
 		outcome.Backup = withoutCounters(h)
 	}
 	if RunningBackup(b) == nil {
-		c.backups.opening, c.backups.frozen = false, nil
+		c.backups.frozen = nil
 	}
 	return outcome
 }
@@ -126,7 +126,7 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	c.backups.Backups = b
 	b.AttemptMs, b.Last = step.WallMs, max(b.Last+1, uint64(step.WallMs))
 	h := &wire.BackupHold{Cluster: step.Cluster, Number: b.Last, Request: step.Request}
-	b.Holds, c.backups.opening = append(b.Holds, h), true
+	c.addHold(h)
 	return &wire.Outcome{Backup: withoutCounters(h)}
 }
 
@@ -162,20 +162,39 @@ func (c *Catalog) followRegister(step *wire.BackupStep) {
 		return !found && h.Number <= step.Number
 	})
 	if h := RunningBackup(&wire.Backups{Holds: step.Holds}); h != nil && h.Number > b.Last {
-		b.Holds, c.backups.opening = append(b.Holds, withoutCounters(h)), true
+		c.addHold(withoutCounters(h))
 	}
 	b.Last = max(b.Last, step.Number)
 }
 
-// openHold puts the newest hold into force and freezes the state, with nothing in between. So the hold
-// keeps exactly what the backup names, and every replica, and so any later leader, has the same state to save.
-func (c *Catalog) openHold() {
-	h := RunningBackup(c.backups.Backups)
-	h.LastCounter = c.lastCounter
-	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
-		h.Open = append(h.Open, l.counter)
+func (c *Catalog) addHold(h *wire.BackupHold) {
+	c.backups.Holds, c.backups.opening = append(c.backups.Holds, h), cmp.Or(c.backups.opening, h.Number)
+}
+
+// inForce returns the holds that have their counters. A later one names every live file that an earlier one does.
+func (b *backups) inForce() []*wire.BackupHold {
+	if b.opening == 0 {
+		return b.Holds
 	}
-	c.backups.opening, c.backups.frozen = false, c.Freeze()
+	n, _ := findHold(b.Holds, b.opening)
+	return b.Holds[:n]
+}
+
+// openHolds puts new holds into force and freezes the state, with nothing in between. So a hold keeps
+// exactly what its backup names, and every replica, and so any later leader, has the same state to save.
+func (c *Catalog) openHolds() {
+	var open []uint64
+	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
+		open = append(open, l.counter)
+	}
+	b := &c.backups
+	opened := b.Holds[len(b.inForce()):]
+	for _, h := range opened {
+		h.LastCounter, h.Open = c.lastCounter, open
+	}
+	if b.opening = 0; len(opened) > 0 && RunningBackup(b.Backups) != nil {
+		b.frozen = c.Freeze()
+	}
 }
 
 func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {

@@ -116,8 +116,8 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)
 	}
-	if c.backups.opening {
-		c.openHold()
+	if c.backups.opening != 0 {
+		c.openHolds()
 	}
 	return outcomes
 }

@@ -81,10 +81,7 @@ func committedBefore(h *wire.BackupHold, counter uint64) bool {
 
 // keepForBackups takes the runs that a backup names out of those leaving a table, and returns the rest.
 func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) string {
-	holds := c.backups.Holds
-	if c.backups.opening {
-		holds = holds[:len(holds)-1]
-	}
+	holds := c.backups.inForce()
 	if len(holds) == 0 {
 		return packed
 	}

@@ -14,7 +14,8 @@ type archivist struct{ *client }
 
 func startArchivist(c *client) {
 	// A hold may be lost with the history that an override gives up.
-	if !c.plan.overrides && !c.plan.idleOperator && c.oneIn(2) {
+	if c.weather.archiving || !c.plan.overrides && !c.plan.idleOperator && c.oneIn(2) {
+		c.weather.archiving = true
 		archivist{c}.rest()
 	}
 }

@@ -155,7 +155,7 @@ func (w *world) unfinished() string {
 				g.id, s.GetOpenLeases(), s.GetRunningJobs(), s.GetWaitingJobs(), s.GetBacklogRuns(), s.GetGarbageFiles())
 		}
 		if b := leader.shard.Catalog().Backups(); len(b.GetHolds()) > 0 || b.GetReleaseFrom() != 0 {
-			return fmt.Sprintf("shard %d still holds files for backups", g.id)
+			return fmt.Sprintf("shard %d still holds files for backups: %v", g.id, b)
 		}
 		for _, h := range hosts {
 			if !h.recovered || h.status.Applied != leader.status.Last {
