@@ -11,6 +11,7 @@ tests:
       - {series: 'tamp_job_ready{job="tamp",instance="n1",shard="0",format="f"}', values: 1x120}
       - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
+      - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
       - {series: 'tamp_committed_jobs_total{job="tamp-idle",instance="n1",shard="0"}', values: 7x120}
       - {series: 'tamp_running_jobs{job="tamp-idle",instance="n1",shard="0"}', values: 0x120}
       - {series: 'tamp_backlog_runs{job="tamp-idle",instance="n1",shard="0"}', values: 50000+10x120}
@@ -33,6 +34,7 @@ tests:
       - {series: 'tamp_lagging_replicas{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_failing_jobs{job="tamp",instance="n1",shard="0"}', values: 0x120}
       - {series: 'tamp_quarantined_runs{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
@@ -48,3 +50,4 @@ tests:
           - {labels: '{alertname="TampBacklogGrows"}', value: 1}
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
+          - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}

@@ -46,8 +46,9 @@ type keeper struct {
 	id      uint32
 	shard   Shard
 	log     *slog.Logger
-	// The number of the last backup whose part this keeper is done with.
-	saved uint64
+	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
+	saved   uint64
+	savedAt time.Time
 }
 
 // A view is what a keeper takes from the catalog.
@@ -138,7 +139,7 @@ func (k *keeper) fail(ctx context.Context, id ID, cause error) error {
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
-	if hold == nil || hold.Number == k.saved {
+	if hold == nil || hold.Number == k.saved && time.Since(k.savedAt) < tidyEvery {
 		return nil
 	}
 	vault, err := Open(v.settings)
@@ -152,7 +153,8 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 	case p.state == nil:
 		err = errors.New("its new leader does not have the state that was frozen")
 	default:
-		start, size := time.Now(), int64(0)
+		var size int64
+		start := time.Now()
 		if size, err = vault.save(ctx, p); err == nil {
 			k.log.Debug("saved a part of a backup", "bytes", size, "took", time.Since(start))
 		}
@@ -162,7 +164,7 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 		err = k.fail(ctx, IDOf(hold), fmt.Errorf("shard %d: %w", k.id, err))
 	}
 	if err == nil {
-		k.saved = hold.Number
+		k.saved, k.savedAt = hold.Number, time.Now()
 	}
 	return err
 }

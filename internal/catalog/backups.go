@@ -203,6 +203,9 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 		return
 	}
 	s.BackupFailure = c.backups.Failure
+	if from := c.backups.ScheduleMs; from > 0 {
+		s.BackupDueUnixMs = uint64(from) + c.settings.GetBackupEveryMs()
+	}
 	for _, h := range c.backups.Holds {
 		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
 			s.BackupUnixMs = h.Number

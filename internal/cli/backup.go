@@ -74,6 +74,18 @@ func findBackup(ctx context.Context, vault *backup.Vault, name string) (backup.I
 	return latest, nil
 }
 
+// printBackupAge adds a row to the status of a cluster that has a store.
+func printBackupAge(g *grid, s *tampv1.ClusterStatus) {
+	for _, shard := range s.Shards {
+		if made := shard.BackupUnixMs; made != 0 {
+			age := time.Since(time.UnixMilli(int64(made))).Round(time.Second)
+			g.row("Backups", fmt.Sprintf("the newest is %v old; they hold %s", age, plural(s.Totals.BackupFiles, "replaced file")))
+		} else if shard.BackupDueUnixMs != 0 {
+			g.row("Backups", "none yet")
+		}
+	}
+}
+
 type backupCreateCmd struct {
 	clusterFlag
 	Timeout time.Duration `default:"1h" help:"How long to wait. The backup goes on after that."`

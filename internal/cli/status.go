@@ -137,6 +137,7 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
 	g.row("Garbage", plural(t.GarbageFiles, "replaced file")+" not yet deleted")
+	printBackupAge(g, s)
 }
 
 func describeBacklog(t *tampv1.ShardStatus) string {

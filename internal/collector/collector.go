@@ -1,4 +1,4 @@
-// Package collector is the only part of Tamp that deletes objects: files that were replaced, and
+// Package collector is the only part of Tamp that deletes data files: files that were replaced, and
 // orphans, which were uploaded under a lease and never committed.
 //
 // What it decides stays true for ever, so it needs no lease of its own. A collector that is paused,

@@ -117,6 +117,9 @@ func (c *cluster) warn() {
 		}
 	}
 	for _, s := range c.Shards {
+		if s.BackupFailure != "" {
+			warn("The latest backup failed: %s.", s.BackupFailure)
+		}
 		if s.Throttled != "" {
 			warn("Shard %d is slowing grants: %s.", s.Shard, s.Throttled)
 		}

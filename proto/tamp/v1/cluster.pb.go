@@ -603,6 +603,8 @@ type ShardStatus struct {
 	// Only in shard 0: when the newest complete backup began, in Unix ms, or 0; and why the latest failed, if it did.
 	BackupUnixMs  uint64 `protobuf:"varint,51,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	BackupFailure string `protobuf:"bytes,52,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
+	// Only in shard 0: when the next scheduled backup is due, in Unix ms. 0 without a store.
+	BackupDueUnixMs uint64 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
@@ -875,6 +877,13 @@ func (x *ShardStatus) GetBackupFailure() string {
 		return x.BackupFailure
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetBackupDueUnixMs() uint64 {
+	if x != nil {
+		return x.BackupDueUnixMs
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetFailingJobs() uint64 {
@@ -1740,8 +1749,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
-	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\xdc\n" +
-	"\n" +
+	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\x89\v\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1778,7 +1786,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\brecovery\x18\x1d \x01(\tR\brecovery\x12!\n" +
 	"\fbackup_files\x182 \x01(\x04R\vbackupFiles\x12$\n" +
 	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
-	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12!\n" +
+	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
+	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +

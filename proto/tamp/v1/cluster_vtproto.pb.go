@@ -388,6 +388,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupDueUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupDueUnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.BackupFailure) > 0 {
 		i -= len(m.BackupFailure)
 		copy(dAtA[i:], m.BackupFailure)
@@ -1689,6 +1696,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	l = len(m.BackupFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BackupDueUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupDueUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3807,6 +3817,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupDueUnixMs", wireType)
+			}
+			m.BackupDueUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupDueUnixMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
