@@ -64,7 +64,11 @@ func (c *backedUp) beginJob(positions []uint64) *wire.Command {
 	if grant.GetLease() == nil {
 		return nil
 	}
-	return resultOf(grant.GetLease(), 1, sumInputs(grant.GetPackedInputs()).rows)
+	var rows uint64
+	for _, run := range Unpack(grant.GetPackedInputs(), "tamp", MaxShards) {
+		rows += run.Files[0].Rows
+	}
+	return resultOf(grant.GetLease(), 1, rows)
 }
 
 func liveIn(c *Catalog) (paths map[string]bool, positions []uint64) {
