@@ -47,7 +47,8 @@ func TestAGrantPlannedBeforeABlockIsRefusedAfterIt(t *testing.T) {
 		applyOne(c, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: change}}})
 		c = reloaded(t, c)
 		grant := &wire.Grant{Table: c.Table("t").ID(), Positions: []uint64{1, 2}, Call: 9, Build: "bad"}
-		if o := applyOne(c, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}); (o.GetLease() != nil) != step.granted {
+		o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
+		if (o.GetLease() != nil) != step.granted {
 			t.Fatalf("with %q blocked: %v", step.blocked, o)
 		}
 	}
