@@ -66,7 +66,7 @@ groups:
         annotations: {summary: "Shard {{ $labels.shard }} holds files whose replacements may be lost.", runbook: "runbook.md#garbage-is-held"}
 
       - alert: TampBackupIsOverdue
-        expr: time() - max by (job) (tamp_backup_due_timestamp_seconds) > 1800
+        expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A backup is more than 30 minutes late.", runbook: "backup.md#what-a-backup-promises"}

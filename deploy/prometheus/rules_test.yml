@@ -13,6 +13,7 @@ tests:
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
       - {series: 'tamp_committed_jobs_total{job="tamp-idle",instance="n1",shard="0"}', values: 7x120}
+      - {series: 'tamp_backup_due_timestamp_seconds{job="tamp-idle",instance="n1",shard="0"}', values: 0x120}
       - {series: 'tamp_running_jobs{job="tamp-idle",instance="n1",shard="0"}', values: 0x120}
       - {series: 'tamp_backlog_runs{job="tamp-idle",instance="n1",shard="0"}', values: 50000+10x120}
     promql_expr_test:

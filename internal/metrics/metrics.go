@@ -106,9 +106,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
 	s.gauge("held_files", "Replaced files that are kept because their outputs are missing.", float64(shard.HeldFiles))
 	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
-	if due := shard.BackupDueUnixMs; due != 0 {
-		s.gauge("backup_due_timestamp_seconds", "When the next backup is due. It moves on only when one completes.", float64(due)/1000)
-	}
+	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
 	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(int(replicas)-1-len(shard.KeepingUp)))
 	for _, format := range shard.ReadyFormats {
