@@ -2,13 +2,11 @@ package client
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/tradeoff"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -311,10 +309,6 @@ func (s *session) retry(c *call, answer *tampv1.Answer) bool {
 		}
 		c.throttles++
 		s.resting[c] = time.Now().Add(wait)
-	} else if tradeoff.Backoff {
-		wait := min(100*time.Millisecond<<min(c.throttles, 9), 30*time.Second)
-		c.throttles++
-		s.resting[c] = time.Now().Add(wait/2 + rand.N(wait/2))
 	} else {
 		s.push(c)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/tradeoff"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -162,7 +161,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			continue
 		}
 		t := f.turns[0]
-		if f.granted++; f.granted >= turnLength(batch) && !tradeoff.FirstComeGrants {
+		if f.granted++; f.granted >= turnLength(batch) {
 			f.turns, f.granted = append(f.turns[1:], t), 0
 		}
 		f.tentative++

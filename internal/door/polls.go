@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/tradeoff"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -51,13 +50,7 @@ func (d *Door) park(s *Session, call Call) {
 	}
 	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
 	w.worker = d.workerOf(s, claim.GetPoll())
-	if l := d.links[0]; tradeoff.Backoff {
-		w.claim = &op{command: w.command, waiter: w}
-		l.claims++
-		l.add(w.claim)
-	} else {
-		w.slots.waiters = append(w.slots.waiters, w)
-	}
+	w.slots.waiters = append(w.slots.waiters, w)
 	s.polls = append(s.polls, w)
 	d.waiting++
 	if s.polling == nil {
@@ -161,7 +154,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	w := claim.waiter
 	token := outcome.GetLease().GetToken()
 	switch {
-	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB && !tradeoff.Backoff:
+	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB:
 		d.free(claim)
 	case !w.done && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
 		d.finish(w, catalog.NoJob()) // It was declined through another door.

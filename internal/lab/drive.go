@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quarrystone/tamp/internal/tradeoff"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -72,9 +71,7 @@ func (b *bench) drive(ctx context.Context, l load) (t timed, err error) {
 	}()
 	if l.preloaded == 0 {
 		workers.start(time.Now())
-		if tradeoff.Backoff {
-			sleep(ctx, 100*time.Millisecond) // No poll is ever parked.
-		} else if err := b.cluster.awaitPolls(ctx, b.slots); err != nil {
+		if err := b.cluster.awaitPolls(ctx, b.slots); err != nil {
 			return t, err
 		}
 	}

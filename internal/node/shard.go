@@ -41,7 +41,6 @@ type shardHost struct {
 	// Only the shard's goroutine uses these.
 	shard    *shard.Shard
 	narrator narrator
-	wakesAt  time.Duration
 	rates    rates
 }
 
@@ -92,13 +91,7 @@ func (h *shardHost) tick(now time.Duration) {
 	h.narrator.observe(now, h.shard.Replica().Status())
 }
 
-func (h *shardHost) advance(now time.Duration) bool {
-	if ends := h.shard.WindowEnds(); ends > now && ends != h.wakesAt {
-		h.wakesAt = ends
-		time.AfterFunc(ends-now, h.mailbox.signal)
-	}
-	return h.shard.Advance(now)
-}
+func (h *shardHost) advance(now time.Duration) bool { return h.shard.Advance(now) }
 
 // offer drops messages that come while the shard loads. They would be stale by the time it ran.
 func (h *shardHost) offer(e event) {

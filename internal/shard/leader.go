@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/batcher"
 	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/tradeoff"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -35,7 +34,6 @@ type leader struct {
 	clock        leaseClock
 	began        time.Duration
 	rebalancedAt time.Duration
-	windowEnds   time.Duration
 
 	doors    []*doorLink
 	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
@@ -85,9 +83,6 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			continue
 		}
 		l.pending[r.requestID] = struct{}{}
-		if tradeoff.Window > 0 && l.queue.Size().Items+len(l.claims)+len(l.renewals) == 0 {
-			l.windowEnds = l.now + tradeoff.Window
-		}
 		if claim := cmd.GetClaim(); claim != nil {
 			l.receiveClaim(r, claim)
 		} else if cmd.GetRenew() != nil {
@@ -123,9 +118,6 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 
 // tableOf returns the table whose turn a command waits for. Those with none share table 0.
 func (l *leader) tableOf(cmd *wire.Command) uint64 {
-	if tradeoff.FirstCome {
-		return 0
-	}
 	if token := cmd.Token(); token != nil {
 		return l.catalog.TableOfToken(token)
 	}
@@ -144,20 +136,6 @@ func (l *leader) backlog() int {
 // propose is group commit. It has no timer: an entry leaves as soon as the one before it has
 // committed, with whatever gathered meanwhile.
 func (l *leader) propose() {
-	for tradeoff.Pipelined && l.unproposed == nil && l.replica.Uncommitted() < 1024 {
-		p := l.cut()
-		if p == nil {
-			return
-		}
-		if !l.replica.Propose(p.data) {
-			l.unproposed = p
-			return
-		}
-		l.proposed = append(l.proposed, p)
-	}
-	if l.now < l.windowEnds {
-		return
-	}
 	if l.unproposed == nil && l.replica.Uncommitted() == 0 {
 		l.unproposed = l.cut()
 	}
@@ -169,8 +147,8 @@ func (l *leader) propose() {
 // cut makes the next entry, or returns nil if there is nothing to log.
 func (l *leader) cut() *proposal {
 	renewals := min(len(l.renewals), entryRenewals)
-	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*cutLimit().Items))
-	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), cutLimit())
+	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
 	for _, n := range l.dispatcher.TakeNarrows() {
 		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
@@ -190,7 +168,7 @@ func (l *leader) cut() *proposal {
 
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
 func (l *leader) appendGrants(requests []request) []request {
-	n := min(len(l.claims), cutLimit().Items)
+	n := min(len(l.claims), entryLimit.Items)
 	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
 	for _, r := range l.claims[:n] {
 		claim := r.command.GetClaim()
@@ -287,21 +265,3 @@ func (d *declinedClaims) add(now time.Duration, req *tampv1.DeclineRequest) {
 }
 
 func (d *declinedClaims) has(claim catalog.ClaimID) bool { return d.newer[claim] || d.older[claim] }
-
-func cutLimit() batcher.Size {
-	switch {
-	case tradeoff.PerJob:
-		return batcher.Size{Items: 1, Bytes: entryLimit.Bytes}
-	case tradeoff.Uncapped:
-		return entryLimit.Times(32)
-	}
-	return entryLimit
-}
-
-// WindowEnds returns when the entry that is gathering may leave.
-func (s *Shard) WindowEnds() time.Duration {
-	if s.leader == nil {
-		return 0
-	}
-	return s.leader.windowEnds
-}
