@@ -25,6 +25,7 @@ type Env interface {
 
 // A Door serves one node's clients.
 type Door struct {
+	Self    uint64
 	boot    uint64
 	env     Env
 	now     time.Duration

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +76,9 @@ func (h *shardHost) run() {
 	close(h.loaded)
 	h.disk.Go(func() { h.writeLog(log, marker) })
 	h.disk.Go(func() { h.watchLog(log) })
+	if os.Getenv("X_LOCK") != "" {
+		runtime.LockOSThread()
+	}
 	h.mailbox.run(n.ctx.Done(), n.now, h)
 
 	h.disk.Wait()
