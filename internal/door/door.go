@@ -25,7 +25,6 @@ type Env interface {
 
 // A Door serves one node's clients.
 type Door struct {
-	Self    uint64
 	boot    uint64
 	env     Env
 	now     time.Duration

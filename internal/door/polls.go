@@ -1,7 +1,6 @@
 package door
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -118,11 +117,6 @@ func (d *Door) linkWithWork(s *Session, formats []string) *link {
 	if s.link != nil && d.now < s.linkUntil && s.link.hasWork(d.now, formats) {
 		return s.link
 	}
-	for _, l := range d.links {
-		if xLocal && l.leader == d.Self && l.hasWork(d.now, formats) {
-			return l
-		}
-	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		if l := d.links[d.nextLink]; l.hasWork(d.now, formats) {
@@ -213,5 +207,3 @@ func (d *Door) expirePolls() {
 		}
 	}
 }
-
-var xLocal = os.Getenv("X_L") != ""

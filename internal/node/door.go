@@ -24,7 +24,6 @@ type doorHost struct {
 func newDoorHost(m *member) *doorHost {
 	h := &doorHost{member: m, mailbox: newMailbox()}
 	h.door = door.New(rand.Uint64()|1, m.genesis.Shards, h)
-	h.door.Self = m.id
 	return h
 }
 

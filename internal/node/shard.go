@@ -4,8 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,9 +74,6 @@ func (h *shardHost) run() {
 	close(h.loaded)
 	h.disk.Go(func() { h.writeLog(log, marker) })
 	h.disk.Go(func() { h.watchLog(log) })
-	if os.Getenv("X_LOCK") != "" {
-		runtime.LockOSThread()
-	}
 	h.mailbox.run(n.ctx.Done(), n.now, h)
 
 	h.disk.Wait()

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -137,7 +136,7 @@ func (l *leader) backlog() int {
 // propose is group commit. It has no timer: an entry leaves as soon as the one before it has
 // committed, with whatever gathered meanwhile.
 func (l *leader) propose() {
-	if l.unproposed == nil && l.replica.Uncommitted() <= xFlight {
+	if l.unproposed == nil && l.replica.Uncommitted() == 0 {
 		l.unproposed = l.cut()
 	}
 	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {
@@ -266,5 +265,3 @@ func (d *declinedClaims) add(now time.Duration, req *tampv1.DeclineRequest) {
 }
 
 func (d *declinedClaims) has(claim catalog.ClaimID) bool { return d.newer[claim] || d.older[claim] }
-
-var xFlight = len(os.Getenv("X_F"))
