@@ -54,24 +54,24 @@ type Catalog struct {
 	backups  backups
 
 	// The rest is derived.
-	gauges      gauges
-	formats     map[string]int    // How many tables have each.
-	droppedIDs  map[string]uint64 // The last dropped table of each name.
-	dueGarbage  *btree.BTreeG[garbageHead]
-	lastDueMs   int64
-	holding     btree.Map[uint64, *Table] // Tables with held garbage.
-	shelving    btree.Map[uint64, *Table] // Tables with unneeded objects.
-	suspects    btree.Set[uint64]
-	ranking     ranking
-	troubled    btree.Map[uint64, *Job] // Jobs that have failed.
-	failingJobs int64
-	images      btree.Map[uint64, *Image] // Of the tables that are not in stale.
-	stale       []*Table
-	entries     uint64 // Applied by this process.
-	followed    followed
-	observer    Observer
-	runs        []Run  // Scratch.
-	buf         []byte // Scratch.
+	gauges        gauges
+	formats       map[string]int    // How many tables have each.
+	droppedIDs    map[string]uint64 // The last dropped table of each name.
+	dueGarbage    *btree.BTreeG[garbageHead]
+	lastDueMs     int64
+	holding       btree.Map[uint64, *Table] // Tables with held garbage.
+	shelving      btree.Map[uint64, *Table] // Tables with unneeded objects.
+	suspects      btree.Set[uint64]
+	ranking       ranking
+	troubled      btree.Map[uint64, *Job] // Jobs that have failed.
+	failingJobs   int64
+	images        btree.Map[uint64, *Image] // Of the tables that are not in stale.
+	stale         []*Table
+	entries       uint64 // Applied by this process.
+	followed      followed
+	observer      Observer
+	runs, newRuns []Run  // Scratch.
+	buf           []byte // Scratch.
 }
 
 type gauges struct {

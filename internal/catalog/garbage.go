@@ -78,11 +78,14 @@ func (g *garbageLog) records(yield func(uint64, string) bool) {
 }
 
 func (g *garbageLog) append(record []byte) {
-	if len(g.tail) >= garbageChunkBytes {
+	if len(g.tail)+len(record) > garbageChunkBytes && g.tail != "" {
 		g.chunks, g.tail, g.builder = append(g.chunks, g.tail), "", nil
 	}
 	if g.builder == nil {
 		g.builder = new(strings.Builder)
+		if len(g.chunks) > 0 {
+			g.builder.Grow(garbageChunkBytes) // The table is busy, so it will fill this one too.
+		}
 		g.builder.WriteString(g.tail)
 	}
 	g.builder.Write(record)

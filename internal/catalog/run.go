@@ -224,6 +224,8 @@ func Unpack(packed, root string, table uint64) []*tampv1.Run {
 type unpacker struct {
 	folder
 	builds   []string // Only a listing names them.
+	from     origin
+	prefix   string
 	sizeHint int
 	block    []unpacked
 	bytes    []byte
@@ -266,6 +268,14 @@ func (u *unpacker) run(run *Run, keep func(*file) bool) *tampv1.Run {
 		out.Files = append(out.Files, m)
 	}
 	return out
+}
+
+// path is the folder's, but formats a prefix once for all the files in a row that share it.
+func (u *unpacker) path(from origin, name string) string {
+	if from != u.from {
+		u.from, u.prefix = from, u.folder.path(from, "")
+	}
+	return u.prefix + name
 }
 
 func (u *unpacker) copy(s string) []byte {

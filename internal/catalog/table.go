@@ -189,7 +189,7 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
 		t.history.record(t, s)
 	}
 	old := t.runs.around(s, 1, c.runs)
-	runs := old[len(old):]
+	runs := c.newRuns[:0]
 	var removed size
 	total := t.size
 	for i := range old {
@@ -211,6 +211,6 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
 	total = size{total.runs - removed.runs, total.files - removed.files, total.bytes - removed.bytes, total.rows - removed.rows}
 	c.setSize(t, total, t.pairs-t.pairsIn(old)+t.pairsIn(runs))
 	t.runs.replace(s, added)
-	c.runs = old
+	c.runs, c.newRuns = old, runs
 	c.observer.Freed(t, runs)
 }
