@@ -16,6 +16,7 @@ type rig struct {
 	sent      []sent
 	answers   map[uint64][]*wire.Outcome // By session.
 	elsewhere bool
+	reports   [2]uint64 // By shard.
 }
 
 type sent struct {
@@ -61,7 +62,8 @@ func poll(id uint64, format string) *tampv1.Call {
 
 // report comes from member `term`, as the leader in that term.
 func (r *rig) report(shard uint32, term uint64, jobs uint32, outcomes ...*wire.Outcome) {
-	report := &wire.Report{Shard: shard, Term: term, Door: r.boot, EchoMs: r.now.Milliseconds(), Outcomes: outcomes}
+	r.reports[shard]++
+	report := &wire.Report{Shard: shard, Term: term, Number: r.reports[shard], Door: r.boot, EchoMs: r.now.Milliseconds(), Outcomes: outcomes}
 	if jobs > 0 {
 		report.Offers = []*wire.Offer{{Format: "f", Jobs: jobs}}
 	}
@@ -114,6 +116,24 @@ func TestCallsAreReplayedToANewLeaderAndAnsweredOnce(t *testing.T) {
 	if r.expect(0); again.to != 2 || len(r.answers[1]) != 1 || r.answers[1][0].GetId() != 5 {
 		t.Fatal(again, r.answers)
 	}
+}
+
+func TestASlowLeaderGetsNoCopiesUntilAMessageIsLost(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.open(1)
+	r.call(s, poll(1, "f"), &tampv1.Call{Id: 2, Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: &tampv1.Token{}}}})
+	r.report(0, 1, 5)
+	r.expect(2)
+	for range 4 {
+		r.wait(slowestResend + sweepEvery)
+		r.call(s)
+		r.report(0, 1, 5)
+	}
+	r.expect(0)
+	r.reports[0]++
+	r.report(0, 1, 5)
+	r.wait(sweepEvery)
+	r.expect(2)
 }
 
 func TestAGrantForAClosedSessionIsReleased(t *testing.T) {

@@ -12,8 +12,10 @@ const (
 	silentAfter = 200 * time.Millisecond
 	// Clients are sent elsewhere after this long without an echo. It is longer than an election.
 	unreachableAfter = 750 * time.Millisecond
-	firstResend      = 300 * time.Millisecond
-	slowestResend    = 600 * time.Millisecond
+	// A command goes again only if a message was lost since it was sent, and no sooner than this. Copies for
+	// a leader that is merely slow would make it slower still.
+	firstResend   = 300 * time.Millisecond
+	slowestResend = 600 * time.Millisecond
 	// A claim that was sent twice may be granted after its first answer. It is watched for this long.
 	watchResentClaim = 5 * time.Second
 	// A Forward ends once it has this many bytes of commands.
@@ -26,6 +28,7 @@ type link struct {
 	leader, term   uint64
 	heardAt        time.Duration
 	reachableUntil time.Duration
+	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
 	claims         int // Without an outcome yet.
 
@@ -49,7 +52,8 @@ type op struct {
 	others  *int    // For a call that goes to every shard: how many have yet to answer.
 
 	sends    int
-	queued   bool // It is in unsent.
+	gaps     uint64 // The link's, when it was last sent.
+	queued   bool   // It is in unsent.
 	answered bool
 	sentAt   time.Duration
 	askedAt  time.Duration
@@ -103,7 +107,11 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	if r.GetTerm() < l.term {
 		return
 	}
-	if r.GetTerm() > l.term || l.silent(now) {
+	gap := r.GetNumber() != l.reports+1
+	if l.reports = r.GetNumber(); gap {
+		l.gaps++
+	}
+	if r.GetTerm() > l.term || (gap && l.silent(now)) {
 		l.leader, l.term, l.mustPing = from, r.GetTerm(), true
 		for _, o := range l.ops {
 			if o != nil {
@@ -136,7 +144,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 	}
 }
 
-// sweep resends what seems lost, and lets go of what nobody waits for.
+// sweep resends what may be lost, and lets go of what nobody waits for.
 func (d *Door) sweep(l *link) {
 	for _, o := range l.ops {
 		if o == nil {
@@ -156,7 +164,7 @@ func (d *Door) sweep(l *link) {
 		case o.session != nil && o.session.closed && (o.sends > 0 || l.leader == 0):
 			l.remove(o)
 		}
-		if age >= slowestResend || (age >= firstResend && o.sends == 1) {
+		if o.gaps != l.gaps && (age >= slowestResend || (age >= firstResend && o.sends == 1)) {
 			l.send(o)
 		}
 	}
@@ -182,7 +190,7 @@ func (d *Door) flush(l *link) {
 			o := rest[0]
 			if o.queued = false; !o.answered {
 				o.sends++
-				o.sentAt = d.now
+				o.sentAt, o.gaps = d.now, l.gaps
 				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)
 				bytes += o.command.SizeVT()
 			}

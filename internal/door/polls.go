@@ -26,6 +26,7 @@ type waiter struct {
 	slots    *slots
 	deadline time.Duration
 	claim    *op // The claim that it waits for, if it is not idle.
+	freed    *op // The last claim that it stopped waiting for.
 	done     bool
 	granted  *tampv1.Token
 }
@@ -102,12 +103,21 @@ func (d *Door) claimFor(s *Session, group *slots) {
 			if l == nil {
 				return
 			}
-			w.claim = &op{command: w.command, waiter: w}
-			l.claims++
-			l.add(w.claim)
+			l.claimFor(w)
 		}
 		group.waiters = slices.Delete(group.waiters, last, last+1)
 	}
+}
+
+// claimFor takes up the waiter's earlier claim if this shard has yet to answer it. A second would get a second job.
+func (l *link) claimFor(w *waiter) {
+	if o := w.freed; o != nil && !o.answered && l.find(o.id) == o {
+		w.claim = o
+		return
+	}
+	w.claim = &op{command: w.command, waiter: w}
+	l.claims++
+	l.add(w.claim)
 }
 
 // linkWithWork picks the shard for a claim. Shards take turns, but a session stays with one for a
@@ -136,7 +146,7 @@ func (l *link) hasWork(now time.Duration, formats []string) bool {
 // free makes a claim's waiter idle again. The claim goes on until it has an outcome.
 func (d *Door) free(claim *op) {
 	if w := claim.waiter; w.claim == claim {
-		w.claim = nil
+		w.claim, w.freed = nil, claim
 		if !w.done {
 			w.slots.waiters = append(w.slots.waiters, w)
 		}

@@ -23,6 +23,7 @@ type doorLink struct {
 	outcomes   []*wire.Outcome
 	offered    []*wire.Offer
 	reportedAt time.Duration
+	reports    uint64 // The latest number. One is skipped to tell the door of a loss.
 }
 
 // accept returns the link of a Forward that is in order, or nil.
@@ -32,6 +33,9 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		return nil
 	}
 	link := l.doors[i]
+	if f.GetDoor() != link.door || f.GetNumber() > link.number+1 {
+		link.reports++
+	}
 	if f.GetDoor() != link.door {
 		link.door, link.outcomes = f.GetDoor(), nil
 		link.reportedAt = l.now - heartbeatEvery // The door is not ready until it hears its echo.
@@ -70,8 +74,9 @@ func (l *leader) report() (more bool) {
 		}
 		link.offered, link.reportedAt = offers, l.now
 		for first := true; first || len(link.outcomes) > 0; first = false {
+			link.reports++
 			l.env.Report(link.member, &wire.Report{
-				Shard: l.cfg.Shard, Term: l.term, Door: link.door, EchoMs: link.echoMs,
+				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers,
 			})
 		}

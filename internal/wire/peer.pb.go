@@ -117,10 +117,13 @@ type Report struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// From the latest Forward that the leader had from this node.
-	Door          uint64     `protobuf:"fixed64,3,opt,name=door,proto3" json:"door,omitempty"`
-	EchoMs        int64      `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
-	Outcomes      []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Offers        []*Offer   `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
+	Door     uint64     `protobuf:"fixed64,3,opt,name=door,proto3" json:"door,omitempty"`
+	EchoMs   int64      `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	Outcomes []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Offers   []*Offer   `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
+	// One more than in the term's last report to this node, or two more if a Forward went missing meanwhile.
+	// So a door that sees no gap knows that nothing was lost, however slow the leader is.
+	Number        uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +198,13 @@ func (x *Report) GetOffers() []*Offer {
 		return x.Offers
 	}
 	return nil
+}
+
+func (x *Report) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // Roughly how many jobs of a format could start now. Never 0.
@@ -405,14 +415,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\asent_ms\x18\x03 \x01(\x03R\x06sentMs\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"\xb9\x01\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"\xd1\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04door\x18\x03 \x01(\x06R\x04door\x12\x17\n" +
 	"\aecho_ms\x18\x04 \x01(\x03R\x06echoMs\x12.\n" +
 	"\boutcomes\x18\x05 \x03(\v2\x12.tamp.wire.OutcomeR\boutcomes\x12(\n" +
-	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\"3\n" +
+	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\x12\x16\n" +
+	"\x06number\x18\a \x01(\x04R\x06number\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xd0\x03\n" +
