@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/quarrystone/tamp/internal/access"
+	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/store"
@@ -48,7 +49,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 			return err
 		}
 	}
-	defer node.TuneGC()()
+	defer heap.Tune(heap.CoordinatorGrowthBytes)()
 	return server.Run(ctx, server.Config{
 		Listen:   c.Listen,
 		Secrets:  secrets,

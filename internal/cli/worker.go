@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/format/exec"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/heap"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -69,6 +70,7 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return usageError{err}
 	}
+	defer heap.Tune(heap.WorkerGrowthBytes)()
 	logger := c.logger(out)
 	cl, nodes, err := c.dial(logger)
 	if err != nil {

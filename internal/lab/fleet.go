@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/heap"
 )
 
 // workerVariable holds the spec of a worker process.
@@ -154,6 +156,7 @@ func (f *fleet) launchProcess(ctx context.Context, spec workerSpec, report func(
 func runWorkerProcess(encoded string, in io.Reader, out io.Writer) error {
 	// Ctrl-C reaches the whole process group, and the lab picks the order of stopping.
 	signal.Ignore(syscall.SIGINT)
+	defer heap.Tune(heap.WorkerGrowthBytes)() // As "tamp worker" does.
 	var spec workerSpec
 	if err := json.Unmarshal([]byte(encoded), &spec); err != nil {
 		return err

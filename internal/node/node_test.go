@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -163,28 +162,6 @@ func TestStalledShardHoldsUpNeitherStatusNorAnAbandonedRead(t *testing.T) {
 	close(resume)
 	must(t, <-done)
 	c.check(n)
-}
-
-func TestHeapGrowthSuitsItsSize(t *testing.T) {
-	const mib, gib = 1 << 20, 1 << 30
-	for live, want := range map[uint64]int{0: maxGCPercent, 16 * mib: 1600, gib: 100, 4 * gib: 50, 10 * gib: 30} {
-		if got := gcPercent(live); got != want {
-			t.Errorf("a heap of %d MiB grows by %d%%, want %d%%", live/mib, got, want)
-		}
-	}
-}
-
-func TestCollectorIsRetunedAsTheHeapGrows(t *testing.T) {
-	t.Setenv("GOGC", "")
-	t.Setenv("GOMEMLIMIT", "")
-	defer TuneGC()()
-	ballast := make([]byte, minHeapGrowthBytes/2)
-	(&testCluster{t: t}).eventually("the percentage suits the ballast", func() bool {
-		runtime.GC()
-		percent := readMetric("/gc/gogc:percent")
-		return 100 < percent && percent <= 200
-	})
-	runtime.KeepAlive(ballast)
 }
 
 func TestMailboxBoundsMessagesApartFromOtherEvents(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -52,8 +53,8 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		SyncMarker:    n.markers != nil,
 		Build:         n.cfg.Build,
 		Unfit:         n.Unfit(),
-		Threads:       readMetric(threadsMetric),
-		LiveHeapBytes: readMetric(liveHeapMetric),
+		Threads:       readMetric("/sched/threads/total:threads"),
+		LiveHeapBytes: readMetric("/gc/heap/live:bytes"),
 	}
 	status.CpuSeconds, status.PeakRssBytes = processUsage()
 	m := n.member.Load()
@@ -77,6 +78,12 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		}
 	}
 	return status
+}
+
+func readMetric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 func processUsage() (cpuSeconds float64, peakRSSBytes uint64) {

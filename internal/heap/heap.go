@@ -1,0 +1,70 @@
+// Package heap fits a process's garbage collection to the size of its live heap.
+package heap
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+// A small heap may grow by this much between collections, or it would be collected constantly.
+const (
+	CoordinatorGrowthBytes = 256 << 20
+	// WorkerGrowthBytes is less, since one machine may run many workers.
+	WorkerGrowthBytes = 32 << 20
+)
+
+const (
+	// A large heap grows by this much, or by minPercent if that is more. It never doubles.
+	maxGrowthBytes = 2 << 30
+	minPercent     = 30
+	// The runtime scales this by the percentage, and collects no smaller heap.
+	runtimeLeastBytes = 4 << 20
+)
+
+// Tune sets how far the whole process's heap may grow, after each collection and until stop is called.
+// It does nothing if GOGC or GOMEMLIMIT is set.
+func Tune(minGrowthBytes uint64) (stop func()) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return func() {}
+	}
+	var (
+		mu      sync.Mutex
+		stopped bool
+		tune    func(struct{})
+	)
+	tune = func(struct{}) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !stopped {
+			debug.SetGCPercent(percent(scannedBytes(), minGrowthBytes))
+			// Nothing refers to the new object, so the next collection calls back.
+			runtime.AddCleanup(new(*byte), tune, struct{}{})
+		}
+	}
+	before := debug.SetGCPercent(100)
+	tune(struct{}{})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		stopped = true
+		debug.SetGCPercent(before)
+	}
+}
+
+func percent(liveBytes, minGrowthBytes uint64) int {
+	growth := min(max(liveBytes, minGrowthBytes), maxGrowthBytes)
+	return int(max(100*growth/max(liveBytes, runtimeLeastBytes), minPercent))
+}
+
+// scannedBytes is what the runtime applies the percentage to.
+func scannedBytes() (total uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		total += sample.Value.Uint64()
+	}
+	return total
+}
