@@ -64,7 +64,9 @@ func (m *mailbox) signal() {
 
 // run drives a machine until stop closes. Whatever arrives during one round is the next round's batch.
 func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target machine) {
-	ticker := time.NewTicker(replica.TickInterval)
+	// All of a node's machines tick at the same moments, so an idle process wakes once for them all.
+	untilTick := func() time.Duration { return replica.TickInterval - clock()%replica.TickInterval }
+	ticker := time.NewTimer(untilTick())
 	defer ticker.Stop()
 	var batch []event
 	for {
@@ -74,6 +76,7 @@ func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target m
 			return
 		case <-ticker.C:
 			ticked = true
+			ticker.Reset(untilTick())
 		case <-m.wake:
 		}
 		m.mu.Lock()

@@ -21,7 +21,10 @@ const (
 	// A parcel holds this much, or one larger message. Small parcels keep receipts coming on a slow link.
 	maxParcelBytes = 256 << 10
 
+	// A ping falls due this often. Any message since the last one stands in for it.
 	pingEvery = 200 * time.Millisecond
+	// Receipts are this far apart at least. It is short enough for every ping of an idle link to get one.
+	receiptEvery = pingEvery * 3 / 4
 	// A connection is dropped after this many pings in a row with no receipt. Counting pings, and not
 	// time, keeps this process's own pauses from being blamed on the peer.
 	maxSilentPings = 5
@@ -49,6 +52,8 @@ type link struct {
 	queue       []*wire.Parcel
 	queuedBytes int
 	lastBytes   int // Of the queue's last parcel.
+	// used is set by any message, and cleared when a ping falls due.
+	used atomic.Bool
 }
 
 func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
@@ -58,6 +63,7 @@ func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
 // enqueue has add put one message of the given size into a waiting parcel.
 func (l *link) enqueue(size int, add func(*wire.Parcel)) {
 	size += messageOverheadBytes
+	l.used.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.queuedBytes+size > maxQueuedBytes {
@@ -163,7 +169,10 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 		if l.peer.address() != address {
 			return errMoved
 		}
-		l.enqueue(0, func(*wire.Parcel) {})
+		if !l.used.Load() {
+			l.enqueue(0, func(*wire.Parcel) {})
+		}
+		l.used.Store(false)
 	}
 }
 

@@ -119,7 +119,7 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 	var confirmed time.Time
 	receipt := &wire.Receipt{Moves: s.receiver.Addresses().Moves()}
 	for {
-		if time.Since(confirmed) >= pingEvery/2 {
+		if time.Since(confirmed) >= receiptEvery {
 			confirmed = time.Now()
 			if err := stream.Send(receipt); err != nil {
 				return err
