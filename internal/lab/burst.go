@@ -108,7 +108,8 @@ func runBurst(ctx context.Context, b *bench) error {
 	r := &burstReport{}
 	b.report.burstReport = r
 	b.sayf("timing the store alone")
-	if r.StoreJobsPerS, err = f.probeStore(ctx); err != nil {
+	var probes []string
+	if r.StoreJobsPerS, probes, err = f.probeStore(ctx); err != nil {
 		return fmt.Errorf("time the store alone: %w", err)
 	}
 	if err := b.measure(ctx, load{feed: f.feed}); err != nil {
@@ -117,6 +118,10 @@ func runBurst(ctx context.Context, b *bench) error {
 
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	// Deleting these earlier would slow the timed part: ext4 may step over every newly freed inode to make a file.
+	for name, err := range store.Delete(ctx, probes) {
+		return fmt.Errorf("delete %s: %w", name, err)
+	}
 	if delay := time.Duration(b.cluster.settings.GetDeleteDelayMs()) * time.Millisecond; delay <= shortDeleteDelay {
 		b.sayf("waiting for the collector")
 		if err := f.awaitCollector(ctx); err != nil {
@@ -181,8 +186,8 @@ func (f *backfill) feed(ctx context.Context, i int, due time.Time) error {
 }
 
 // probeStore returns the jobs a second that the store serves with nothing else to do: from as many slots,
-// it gets each input and puts one object about the size of the output, in the same folder.
-func (f *backfill) probeStore(ctx context.Context) (float64, error) {
+// it gets each input and puts one object about the size of the output, in the same folder. Those are left in written.
+func (f *backfill) probeStore(ctx context.Context) (jobsPerS float64, written []string, err error) {
 	uploads := f.uploads[:min(len(f.uploads), probeJobs)]
 	var inputBytes uint64
 	for _, run := range uploads[0].runs {
@@ -192,9 +197,9 @@ func (f *backfill) probeStore(ctx context.Context) (float64, error) {
 	output := make([]byte, int(inputBytes)*kept/(f.rows*f.fanIn)+1)
 	rand.Read(output)
 
-	written := make([]string, len(uploads))
+	written = make([]string, len(uploads))
 	began := time.Now()
-	err := parallel(ctx, f.slots, len(uploads), func(ctx context.Context, i int) error {
+	err = parallel(ctx, f.slots, len(uploads), func(ctx context.Context, i int) error {
 		for _, run := range uploads[i].runs {
 			if err := f.fetch(ctx, run.GetFiles()[0]); err != nil {
 				return err
@@ -203,14 +208,7 @@ func (f *backfill) probeStore(ctx context.Context) (float64, error) {
 		written[i] = uploads[i].ingests[0].Path("probe")
 		return f.store.Put(ctx, written[i], bytes.NewReader(output), int64(len(output)))
 	})
-	rate := ratio(len(uploads), time.Since(began).Seconds())
-	if err != nil {
-		return 0, err
-	}
-	for name, err := range f.store.Delete(ctx, written) {
-		return 0, fmt.Errorf("delete %s: %w", name, err)
-	}
-	return rate, nil
+	return ratio(len(uploads), time.Since(began).Seconds()), written, err
 }
 
 func (f *backfill) fetch(ctx context.Context, file *tampv1.File) error {
