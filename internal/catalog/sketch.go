@@ -44,19 +44,32 @@ type cellSize struct {
 	depth, bytes uint64
 }
 
-func (im *Image) cellSizes(yield func(cellSize) bool) {
-	var cell cellSize
-	for run := range im.Runs {
-		if cell.depth > 0 && cell.Cell != run.Cell {
-			if !yield(cell) {
-				return
+// eachCell compares packed cells, since decoding every run takes several times as long.
+func (im *Image) eachCell(visit func(cellSize)) {
+	var (
+		cell cellSize
+		key  []byte
+	)
+	im.runs.pages.Scan(func(p page) bool {
+		prefetch(p.data[:min(len(p.data), maxPageBytes)])
+		for rest := p.data; rest != ""; {
+			r := firstRecord(rest)
+			rest = rest[len(r.s):]
+			if cell.depth == 0 || !r.skip(key) {
+				if cell.depth > 0 {
+					visit(cell)
+				}
+				cell = cellSize{Cell: Cell{r.string(), r.varint()}}
+				key = appendCell(key[:0], cell.Cell)
 			}
-			cell = cellSize{}
+			r.uvarint() // The position.
+			cell.depth++
+			cell.bytes += r.uvarint()
 		}
-		cell = cellSize{run.Cell, cell.depth + 1, cell.bytes + run.Bytes}
-	}
+		return true
+	})
 	if cell.depth > 0 {
-		yield(cell)
+		visit(cell)
 	}
 }
 
@@ -65,14 +78,14 @@ func (im *Image) cellSizes(yield func(cellSize) bool) {
 func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
 	s := &tampv1.Sketch{CellsPerBand: 1}
 	var chosen []cellSize
-	for cell := range im.image.cellSizes {
+	im.image.eachCell(func(cell cellSize) {
 		if firstCell == nil {
 			chosen = keepDeepest(chosen, cell)
 		} else if s.CellCount >= *firstCell && len(chosen) < sketchCells {
 			chosen = append(chosen, cell)
 		}
 		countCell(s, cell.depth)
-	}
+	})
 	shown := map[uint64]*tampv1.RunSketch{}
 	for _, cell := range chosen {
 		s.Cells = append(s.Cells, im.image.sketchCell(cell, shown))

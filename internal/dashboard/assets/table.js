@@ -1,6 +1,8 @@
 import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "./dom.js";
 import { bytes, count, plural, seconds, word } from "./units.js";
 
+const ROW_PX = 640;
+
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
   paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent",
@@ -47,11 +49,19 @@ function pager({ table, cell }, { cells, cell_count }) {
   ];
 }
 
-function runs(cell, smallest) {
+// Sizes in one cell differ by powers of the fan-in, so widths follow their logarithm. They are
+// stretched until the longest row is about ROW_PX long.
+function widthsFor(cells) {
+  const smallest = Math.max(1, Math.min(...cells.flatMap((cell) => cell.runs.map((run) => run.bytes))));
+  const units = (run) => 1 + Math.log2(Math.max(1, run.bytes / smallest)) / 2;
+  const longest = Math.max(...cells.map((cell) => cell.runs.reduce((sum, run) => sum + units(run), 0)));
+  return (run) => Math.floor(units(run) * Math.min(28, Math.max(6, ROW_PX / longest)));
+}
+
+function runs(cell, widthOf) {
   const block = (run) => h("span", {
     class: `run ${word(run.state)}`,
-    // Sizes in one cell differ by powers of the fan-in, so widths follow their logarithm.
-    style: { width: `${Math.round(7 + 4 * Math.log2(Math.max(1, run.bytes) / smallest))}px` },
+    style: { width: `${widthOf(run)}px` },
     title: `${bytes(run.bytes)} in ${plural(run.files, "file")}, ${runStates[word(run.state)]}${run.job > 0 ? `, job ${run.job}` : ""}`,
   });
   const hidden = cell.depth - cell.runs.length;
@@ -60,7 +70,7 @@ function runs(cell, smallest) {
 
 function picture(place, sketch) {
   if (sketch.band_depths.length === 0) return h("p", { class: "dim" }, "The table has no files.");
-  const smallest = Math.max(1, Math.min(...sketch.cells.flatMap((cell) => cell.runs.map((run) => run.bytes))));
+  const widthOf = widthsFor(sketch.cells);
   return [
     heading(plural(sketch.cell_count, "cell"), "by partition, then window; a taller bar has more runs; click one to go there"),
     bands(place, sketch),
@@ -72,7 +82,7 @@ function picture(place, sketch) {
       ["Window", (cell) => cell.window, "number"],
       ["Size", (cell) => bytes(cell.bytes), "number"],
       ["Runs", (cell) => count(cell.depth), "number"],
-      ["Oldest to newest; wider is larger", (cell) => runs(cell, smallest), "wide"],
+      ["Oldest to newest; wider is larger", (cell) => runs(cell, widthOf), "wide"],
     ], ""),
   ];
 }
