@@ -44,7 +44,7 @@ type cellSize struct {
 	depth, bytes uint64
 }
 
-// eachCell compares packed cells, since decoding every run takes several times as long.
+// eachCell compares packed cells, since decoding every run takes about twice as long.
 func (im *Image) eachCell(visit func(cellSize)) {
 	var (
 		cell cellSize

@@ -10,16 +10,21 @@ export function summary({ id, genesis, members, ready, warnings }) {
   return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name))];
 }
 
-const replicaTones = { leader: "accent", follower: "dim", candidate: "warn", recovering: "bad" };
+const replicaStates = {
+  leader: ["accent", "leads"], follower: ["dim", "follows"], candidate: ["warn", "campaigns in"], recovering: ["bad", "recovers"],
+};
 
-function replicas(member, shards) {
-  if (!member.status) return prose(dim(member.error));
-  return prose(member.status.shards.map((replica) => {
-    const state = word(replica.state);
-    const behind = Math.max(0, shards.find(({ shard }) => shard === replica.shard)?.applied_index - replica.applied_index);
-    const about = replica.recovery || `term ${replica.term}, applied ${count(replica.applied_index)}, ${count(behind)} behind`;
-    return badge(replicaTones[state] ?? "dim", `${replica.shard} ${state}`, about);
-  }), member.status.unfit !== "" && h("p", { class: "dim" }, member.status.unfit));
+// One badge for each state, with the shards that are in it.
+function replicas({ status, error }, shards) {
+  if (!status) return prose(dim(error));
+  const about = (replica) => {
+    const behind = Math.max(0, (shards.find(({ shard }) => shard === replica.shard) ?? replica).applied_index - replica.applied_index);
+    return `shard ${replica.shard}: ${replica.recovery || `term ${replica.term}, ${count(behind)} entries behind`}`;
+  };
+  return prose(Object.entries(replicaStates).map(([state, [tone, text]]) => {
+    const some = status.shards.filter((replica) => word(replica.state) === state);
+    return some.length > 0 && badge(tone, `${text} ${some.map(({ shard }) => shard).join(", ")}`, some.map(about).join("\n"));
+  }), status.unfit !== "" && h("p", { class: "dim" }, status.unfit));
 }
 
 export function members({ members, shards }) {

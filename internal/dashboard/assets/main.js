@@ -91,7 +91,7 @@ function navigate() {
   element("search").value = "";
   search();
   document.title = place.table ? `${place.table} · Tamp` : "Tamp";
-  element("cluster").hidden = Boolean(place.table);
+  element("plots").hidden = element("lists").hidden = Boolean(place.table);
   element("table").hidden = !place.table;
   if (place.table) watchTable(place, signal);
   watchFailing(place.table ?? "", signal);
