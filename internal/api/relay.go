@@ -55,10 +55,11 @@ func (r read[Resp]) ofShard(ctx context.Context, s *Service, genesis *tampv1.Gen
 		var settled bool
 		conn := s.node.Conn(members[(first+i)%len(members)])
 		if settled, err = r.relay(ctx, conn, i == len(members)-1); settled {
-			break
+			return err
 		}
 	}
-	return err
+	return status.Errorf(codes.Unavailable, "no replica of shard %d could answer, so it may have no leader; see tamp status (the last one asked: %s)",
+		id, status.Convert(err).Message())
 }
 
 // ofAllShards answers for one shard after another.

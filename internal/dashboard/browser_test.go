@@ -130,6 +130,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.screenshot("member-down")
 	nodes[replicas[1]-1].Stop()
 	b.await("#summary", "2 of 4 members up", "Not serving")
+	b.await("#worst", "None is known.")
 	b.screenshot("no-quorum")
 	b.act("#search", "value", object{"text": "t"})
 	b.await("#found .notice", "leader")

@@ -84,6 +84,15 @@ export function tables(list, ifEmpty) {
   ], ifEmpty);
 }
 
+// Only leaders rank their tables.
+export function worst({ genesis, shards, worst_tables }) {
+  const whole = shards.filter(({ state }) => word(state) === "leader").length === genesis.shards;
+  return [
+    heading("Worst tables", whole ? "by backlog" : badge("warn", "only of shards that have a leader")),
+    tables(worst_tables, whole ? "No table has a backlog." : "None is known."),
+  ];
+}
+
 const jobTones = { running: "accent", waiting: "warn", quarantined: "bad" };
 
 export function failing({ jobs, more }) {

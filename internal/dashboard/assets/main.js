@@ -31,8 +31,7 @@ function watchCluster() {
     show("summary", cluster.summary(overview));
     show("alerts", overview.warnings.map((text) => notice(overview.ready ? "warn" : "bad", text)));
     drawPlots();
-    show("worst", heading("Worst tables", "by backlog"), cluster.tables(overview.worst_tables, "No table has a backlog."));
-    for (const part of ["totals", "members", "workers"]) show(part, cluster[part](overview));
+    for (const part of ["worst", "totals", "members", "workers"]) show(part, cluster[part](overview));
   }, (error) => {
     previous = undefined;
     document.body.classList.add("stale");
