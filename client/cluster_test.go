@@ -72,7 +72,7 @@ func ingestText(ctx context.Context, c *client.Client, store *memstore.Store, pr
 func TestRealFailoversAreHidden(t *testing.T) {
 	t.Parallel()
 	ctx := timeout(t, 2*time.Minute)
-	cluster, err := local.Start(ctx, local.Config{MetadataOnly: true})
+	cluster, err := local.Start(ctx, local.Config{Shards: 1, MetadataOnly: true})
 	check(err)
 	defer cluster.Close()
 	c, store := cluster.Client, memstore.New()

@@ -12,13 +12,13 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// InitOptions describe a new cluster. The zero value makes one shard on the client's addresses.
+// InitOptions describe a new cluster. The zero value suits most.
 type InitOptions struct {
 	// Names has one name for each of the client's addresses. The default is n1, n2 and so on.
 	Names []string
 	// PeerAddresses are where the members reach each other, if that is not where the client reaches them.
 	PeerAddresses []string
-	// Shards is 1 by default.
+	// Shards is one for each member by default, so that each leads one: a shard's leader works on one core.
 	Shards uint32
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
 	Replicas uint32
@@ -112,7 +112,7 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	}
 	genesis := &tampv1.Genesis{
 		ClusterId: randomID(), Incarnation: uint32(randomID()),
-		Shards: cmp.Or(o.Shards, 1), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings, RestoredFrom: o.Restore,
+		Shards: cmp.Or(o.Shards, uint32(n)), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings, RestoredFrom: o.Restore,
 	}
 	if len(o.PeerAddresses) != 0 {
 		addresses = o.PeerAddresses

@@ -208,7 +208,7 @@ func TestInit(t *testing.T) {
 			wipe(n[2])
 			n[1].State.Load().Genesis.ClusterId++
 		}},
-		"has other shards": {then: func(n []*scripted.Node) { wipe(n[2]) }, options: client.InitOptions{Shards: 2}, refused: "1 shards"},
+		"has other shards": {then: func(n []*scripted.Node) { wipe(n[2]) }, options: client.InitOptions{Shards: 2}, refused: "3 shards"},
 		"has other settings": {
 			then: func([]*scripted.Node) {}, options: client.InitOptions{Settings: &tampv1.Settings{LeaseMs: 1}}, refused: "settings",
 		},
@@ -216,7 +216,7 @@ func TestInit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 				first, err := c.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{LeaseMs: 5000}})
-				if err != nil || first.GetReplicas() != 3 || first.GetMembers()[2].GetAddress() != "node2" {
+				if err != nil || first.GetReplicas() != 3 || first.GetShards() != 3 || first.GetMembers()[2].GetAddress() != "node2" {
 					t.Fatal(first, err)
 				}
 				test.then(cluster.Nodes)

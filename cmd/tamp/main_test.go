@@ -58,11 +58,13 @@ type fixtureKey struct{}
 
 type fixture struct{ cluster *local.Cluster }
 
-// cluster WORKERS starts a local cluster, and sets TAMP_CLUSTER, the store's keys, and N1 to N3.
+// cluster WORKERS [SHARDS] starts a local cluster, and sets TAMP_CLUSTER, the store's keys, and N1 to N3.
 func startCluster(ts *testscript.TestScript, _ bool, args []string) {
 	workers, err := strconv.Atoi(args[0])
 	ts.Check(err)
-	cluster, err := local.Start(context.Background(), local.Config{Workers: workers, WorkerArgs: []string{"--slots", "2"}})
+	shards, err := strconv.ParseUint(append(args, "0")[1], 10, 32)
+	ts.Check(err)
+	cluster, err := local.Start(context.Background(), local.Config{Shards: uint32(shards), Workers: workers, WorkerArgs: []string{"--slots", "2"}})
 	ts.Check(err)
 	ts.Defer(func() {
 		for _, p := range cluster.Processes() {

@@ -41,12 +41,8 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	status, err := cluster.Client.Status(ctx)
-	if err != nil {
-		return err
-	}
 	keysPath := filepath.Join(cluster.Dir, keysFile)
-	if withdraw, err := shareKeys(status.Genesis, keysPath); err != nil {
+	if withdraw, err := shareKeys(cluster.Genesis, keysPath); err != nil {
 		fmt.Fprintf(out.stderr, "tamp: other terminals will need \". %s\" before put and scan: %s\n", printable(keysPath), printable(err.Error()))
 	} else {
 		defer withdraw()

@@ -1,4 +1,4 @@
-// Package demo tells Tamp's story on a throwaway cluster: a backfill is drained, the leader is
+// Package demo tells Tamp's story on a throwaway cluster: a backfill is drained, a leader is
 // killed part-way, and every row is checked.
 package demo
 
@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/overview"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -70,7 +71,7 @@ func Run(ctx context.Context, jobs int, out io.Writer) (err error) {
 		}
 	}()
 	fmt.Fprintf(out, "   Coordinators at %s, data in %s.\n", strings.Join(cluster.Addresses(), ", "), cluster.Dir)
-	// The first member leads, and will be killed.
+	// The first member leads the first shard, and will be killed.
 	fmt.Fprintf(out, "   Watch at http://%s/\n", cluster.Addresses()[1])
 	store, err := s3store.Open(cluster.Settings.Store, s3store.WithKeys(cluster.Credentials.AccessKey, cluster.Credentials.SecretKey))
 	if err != nil {
@@ -173,31 +174,33 @@ func (d *demo) killLeader(ctx context.Context, s *tampv1.ShardStatus) (time.Dura
 	}
 	start := time.Now()
 	old.Kill()
-	fmt.Fprintf(d.out, "   Killed the leader, %s, with SIGKILL: %s jobs committed, %s running.\n", old.Name, count(s.CommittedJobs), count(s.RunningJobs))
+	fmt.Fprintf(d.out, "   Killed %s, which led a third of the tables, with SIGKILL: %s jobs committed, %s running.\n", old.Name, count(s.CommittedJobs), count(s.RunningJobs))
 	next, err := d.cluster.Leader(ctx, 0)
 	if err != nil {
 		return 0, err
 	}
 	took := time.Since(start)
-	fmt.Fprintf(d.out, "   %s leads now.\n", next.Name)
+	fmt.Fprintf(d.out, "   %s leads them now.\n", next.Name)
 	return took, nil
 }
 
-// watch shows the shard, as the most advanced replica has it, to look until that is done.
+// watch shows the sum of the shards, each as its most advanced replica has it, to look until that is done.
 func (d *demo) watch(ctx context.Context, look func(*tampv1.ShardStatus) (done bool, err error)) error {
 	var latest *tampv1.ShardStatus
+	shards := make([]*tampv1.ShardStatus, d.cluster.Genesis.Shards)
 	var counts [2]uint64
 	for moved := time.Now(); time.Since(moved) < patience; {
 		running := slices.DeleteFunc(slices.Clone(d.cluster.Nodes), func(p *local.Process) bool { return !p.Running() })
 		for _, p := range running {
 			node, _ := admin.Status(ctx, d.cluster.Client, p.Address) // The others may answer.
 			for _, s := range node.GetShards() {
-				if s.AppliedIndex >= latest.GetAppliedIndex() {
-					latest = s
+				if s.AppliedIndex >= shards[s.Shard].GetAppliedIndex() {
+					shards[s.Shard] = s
 				}
 			}
 		}
-		if latest != nil {
+		if !slices.Contains(shards, nil) {
+			latest = overview.Sum(shards)
 			if done, err := look(latest); done || err != nil {
 				return err
 			}
@@ -211,7 +214,7 @@ func (d *demo) watch(ctx context.Context, look func(*tampv1.ShardStatus) (done b
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	return fmt.Errorf("nothing has moved for %v; the shard's status is {%v}", patience, latest)
+	return fmt.Errorf("nothing has moved for %v; the shards' totals are {%v}", patience, latest)
 }
 
 // each calls do for every number below n, several at a time, until one fails.

@@ -60,7 +60,7 @@ type config struct {
 
 func defaults(s scenario) config {
 	c := config{
-		scenario: s, window: 10 * time.Second, nodes: 3, shards: 1, duration: 10 * time.Second,
+		scenario: s, window: 10 * time.Second, nodes: 3, duration: 10 * time.Second,
 		tables: 4000, zipf: 1.1, fanIn: 10, listings: 1000, listCells: 4, slots: 600, connections: 60, scale: 1,
 	}
 	s.defaults(&c)
@@ -84,7 +84,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, with TLS and credentials")
 	f.StringVar(&c.dir, "dir", "", "keep the cluster's data and logs in this new `folder` (default: a temporary one)")
 	f.IntVar(&c.nodes, "nodes", c.nodes, "coordinators to start")
-	f.IntVar(&c.shards, "shards", c.shards, "shards of the cluster")
+	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard (default: as for tamp init)")
 	f.DurationVar(&c.syncDelay, "sync-delay", 0, "time added to every sync of the log")
 	f.DurationVar(&c.deleteDelay, "delete-delay", c.deleteDelay, "how long replaced files stay (default: as for tamp init)")
@@ -166,13 +166,13 @@ func (c *config) fillIn() {
 
 func (c *config) check() error {
 	switch {
-	case min(c.nodes, c.shards, c.tables, c.slots, c.connections, c.writers) < 1 || c.window <= 0 || c.duration <= 0 || !(c.scale > 0):
-		return errors.New("--nodes, --shards, --tables, --slots, --connections, --writers, --window, --duration and --scale must be above 0")
+	case min(c.nodes, c.tables, c.slots, c.connections, c.writers) < 1 || c.window <= 0 || c.duration <= 0 || !(c.scale > 0):
+		return errors.New("--nodes, --tables, --slots, --connections, --writers, --window, --duration and --scale must be above 0")
 	case c.login != local.Login{} && (c.cluster == "" || c.login.Credential == ""):
 		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
-	case min(c.jobs, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
+	case min(c.jobs, c.shards, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
 		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap) < 0,
 		!(min(c.rate, c.listings, c.zipf, c.longJobs) >= 0):
 		return errors.New("no count, rate or time may be negative")

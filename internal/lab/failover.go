@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	victimFollower = "follower"
 )
 
+var errNoFollower = errors.New("every node leads a shard, so none is only a follower; give --shards 1")
+
 var failover = scenario{
 	name:  "failover",
 	about: "One node is killed, paused or cut off for the middle half of the run, and then comes back.",
@@ -30,7 +34,7 @@ var failover = scenario{
 	},
 	flags: func(c *config, f *flag.FlagSet) {
 		f.StringVar(&c.fault, "fault", faultKill, "kill, pause, or cut from the other nodes")
-		f.StringVar(&c.victim, "victim", victimLeader, "the first shard's leader, or a follower of it")
+		f.StringVar(&c.victim, "victim", victimLeader, "the first shard's leader, or a follower: a node that leads no shard")
 	},
 	check: func(c *config) error {
 		switch {
@@ -40,6 +44,8 @@ var failover = scenario{
 			return fmt.Errorf("--victim is %q; give leader or follower", c.victim)
 		case c.cluster != "" || c.nodes < 3 || c.replicas == 1 || c.jobs > 0:
 			return errors.New("failover needs a cluster of its own, with 3 replicas or more, and --duration rather than --jobs")
+		case c.victim == victimFollower && (c.shards == 0 || c.shards >= c.nodes):
+			return errNoFollower
 		}
 		return nil
 	},
@@ -86,20 +92,35 @@ func runFailover(ctx context.Context, b *bench) error {
 	return nil
 }
 
-// find returns the index of the first shard's leader, or of one of its followers.
+// find returns the index of the first shard's leader, or of a node that has replicas and leads none.
 func (c *cluster) find(ctx context.Context, role string) (int, error) {
-	leader, err := c.local.Leader(ctx, 0)
-	if err != nil {
-		return 0, err
+	if role == victimLeader {
+		leader, err := c.local.Leader(ctx, 0)
+		return slices.Index(c.local.Nodes, leader), err
 	}
+	node, led, err := c.leastLeading(ctx)
+	if err == nil && led > 0 {
+		err = errNoFollower
+	}
+	return node, err
+}
+
+// leastLeading returns the last of the nodes with replicas that lead the fewest shards, and how many that is.
+func (c *cluster) leastLeading(ctx context.Context) (node, led int, err error) {
 	all, err := c.statuses(ctx)
-	for node, status := range all {
-		hosts := len(status.GetShards()) > 0 && status.GetShards()[0].GetShard() == 0
-		if hosts && (c.local.Nodes[node] == leader) == (role == victimLeader) {
-			return node, nil
+	led = math.MaxInt
+	for i, status := range all {
+		n := 0
+		for _, shard := range status.GetShards() {
+			if shard.GetState() == tampv1.ReplicaState_REPLICA_STATE_LEADER {
+				n++
+			}
+		}
+		if len(status.GetShards()) > 0 && n <= led {
+			node, led = i, n
 		}
 	}
-	return 0, errors.Join(fmt.Errorf("the first shard has no %s", role), err)
+	return node, led, err
 }
 
 // fault takes a node out while meanwhile runs, and returns once every door reaches its leaders again.

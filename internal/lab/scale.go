@@ -156,13 +156,13 @@ func (c *cluster) collectedStatuses(ctx context.Context) (statuses, error) {
 	return c.statuses(ctx)
 }
 
-// catchUp replaces a follower's disk under the same load, in a timed part of its own.
+// catchUp replaces a node's disk under the same load, in a timed part of its own. Unless some node leads no shard, that includes a failover.
 func (b *bench) catchUp(ctx context.Context, r *scaleReport) error {
 	b.tally, b.jobs, b.duration = newTally(), 0, 2*catchUpWarmUp
 	b.tally.keeping.Store(true)
 	_, err := b.drive(ctx, load{feed: b.feedMetadata, during: func(ctx context.Context) error {
 		sleep(ctx, catchUpWarmUp)
-		node, err := b.cluster.find(ctx, victimFollower)
+		node, _, err := b.cluster.leastLeading(ctx)
 		if err != nil {
 			return err
 		}

@@ -82,7 +82,8 @@ func (c Credentials) Env() []string {
 
 // Cluster is a running local cluster. Only AddWorkers changes its fields.
 type Cluster struct {
-	Dir string
+	Genesis *tampv1.Genesis
+	Dir     string
 	// Store is nil if the cluster is metadata only.
 	Store *Process
 	// Nodes[i] is the member with id i+1.
@@ -222,7 +223,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if c.Client, err = root.Dial(client.Config{Addresses: c.Addresses()}); err != nil {
 		return err
 	}
-	if _, err := c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}); err != nil {
+	if c.Genesis, err = c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {

@@ -23,7 +23,6 @@ import (
 
 const (
 	maxMembers   = 64
-	maxShards    = 256
 	maxNameBytes = 255
 	joinEvery    = 200 * time.Millisecond
 )
@@ -235,8 +234,8 @@ func checkIdentity(identity *wire.Identity) error {
 		return fmt.Errorf("a shard has 1, 3 or 5 replicas, not %d", g.Replicas)
 	case int(g.Replicas) > members:
 		return fmt.Errorf("%d replicas need as many members, and there are %d", g.Replicas, members)
-	case g.Shards == 0 || g.Shards > maxShards:
-		return fmt.Errorf("a cluster has 1 to %d shards, not %d", maxShards, g.Shards)
+	case g.Shards == 0 || g.Shards > catalog.MaxShards:
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", catalog.MaxShards, g.Shards)
 	case identity.Id == 0 || identity.Id > uint64(members):
 		return fmt.Errorf("it has no member %d", identity.Id)
 	}

@@ -128,7 +128,7 @@ func TestBadGenesisIsRefused(t *testing.T) {
 		"even replicas":    func(i *wire.Identity) { i.Genesis.Replicas = 2 },
 		"too few members":  func(i *wire.Identity) { i.Genesis.Replicas = 5 },
 		"no shards":        func(i *wire.Identity) { i.Genesis.Shards = 0 },
-		"too many shards":  func(i *wire.Identity) { i.Genesis.Shards = maxShards + 1 },
+		"too many shards":  func(i *wire.Identity) { i.Genesis.Shards = catalog.MaxShards + 1 },
 		"not a member":     func(i *wire.Identity) { i.Id = 4 },
 		"ids out of order": func(i *wire.Identity) { slices.Reverse(i.Genesis.Members) },
 		"shared name":      func(i *wire.Identity) { i.Genesis.Members[2].Name = "n2" },

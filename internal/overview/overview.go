@@ -26,7 +26,7 @@ type cluster struct {
 // Join takes each member's answer, with detail, in the genesis's order. It takes them over.
 // It fails only if a table is named that does not exist.
 func Join(genesis *tampv1.Genesis, members []*tampv1.MemberStatus, table string) (*tampv1.ClusterStatus, error) {
-	c := &cluster{ClusterStatus: &tampv1.ClusterStatus{Genesis: genesis, Members: members, Totals: &tampv1.ShardStatus{}}}
+	c := &cluster{ClusterStatus: &tampv1.ClusterStatus{Genesis: genesis, Members: members}}
 	c.vetMembers()
 	c.joinShards()
 	c.joinWorkers()
@@ -112,9 +112,18 @@ func (c *cluster) joinShards() {
 		}
 		if best != nil {
 			c.Shards = append(c.Shards, best)
-			addCounts(c.Totals, best)
 		}
 	}
+	c.Totals = Sum(c.Shards)
+}
+
+// Sum adds up the counts and rates of different shards.
+func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
+	total := &tampv1.ShardStatus{}
+	for _, shard := range shards {
+		addCounts(total, shard)
+	}
+	return total
 }
 
 // addCounts adds every count and rate, so that a new one needs no line here.

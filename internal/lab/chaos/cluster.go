@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 			if node == 0 {
 				c.network, linkErr = links.Open(append(started.Addresses(), ""))
 			}
-			floor := int(cfg.rate) * snapshotBytesPerJobRate / cfg.shards
+			floor := int(cfg.rate) * snapshotBytesPerJobRate / cmp.Or(cfg.shards, cfg.nodes)
 			args := append(started.Nodes[node].SyncDelayArgs(), "--test-snapshot-floor", fmt.Sprint(floor+1))
 			for to, peer := range started.Nodes {
 				if to != node && linkErr == nil {

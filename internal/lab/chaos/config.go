@@ -52,7 +52,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	})
 
 	f.IntVar(&c.nodes, "nodes", 3, "coordinators to start")
-	f.IntVar(&c.shards, "shards", 1, "shards of the cluster")
+	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
 	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")
@@ -106,7 +106,7 @@ func (c config) check() error {
 		}
 	}
 	switch {
-	case c.duration <= 0 || c.tables < 1 || c.shards < 1 || c.fanIn < 2 || !(c.rate >= 1 && c.rate <= 100_000):
+	case c.duration <= 0 || c.tables < 1 || c.shards < 0 || c.fanIn < 2 || !(c.rate >= 1 && c.rate <= 100_000):
 		return errors.New("--duration, --tables and --shards must be above 0, --fan-in 2 or more, and --rate from 1 to 100000")
 	case c.nodes < 3 || !slices.Contains([]int{0, 3, 5}, c.replicas):
 		return errors.New("only a replicated cluster survives faults: give 3 nodes or more, and 3 or 5 replicas")
