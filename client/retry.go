@@ -84,7 +84,7 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 			for start := time.Now(); ctx.Err() == nil; sleep(ctx, pingInterval) {
 				if state, err := n.Status(ctx, &tampv1.StatusRequest{}); err == nil || refusalOf(err) != nil {
 					statuses.Add(1)
-					if err == nil && !state.GetReady() && responses.Load() == 0 && time.Since(start) >= linger {
+					if err == nil && !state.GetReady() && !state.GetServing() && responses.Load() == 0 && time.Since(start) >= linger {
 						end(errElsewhere)
 					}
 				}

@@ -136,7 +136,7 @@ func (l *jobList) add(part *tampv1.ListJobsResponse) {
 
 // readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
 func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
-	if s.node.Ready() {
+	if s.node.Reaches(shard) {
 		return s.node.Read(ctx, shard, f)
 	}
 	brief, cancel := context.WithTimeout(ctx, leaderPatience)

@@ -55,7 +55,7 @@ func isMember(status *tampv1.NodeStatus) bool { return status.GetGenesis() != ni
 
 // findMember takes a node that is cut off or recovering only as a second choice, since its view may be old.
 func findMember(ctx context.Context, cl *client.Client, nodes addresses) (string, *tampv1.NodeStatus, error) {
-	if address, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady); err == nil {
+	if address, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err == nil {
 		return address, node, nil
 	}
 	return findNode(ctx, cl, nodes, isMember)

@@ -77,10 +77,10 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer cl.Close()
-	// A worker may well start before its cluster. A ready node has the current settings.
+	// A worker may well start before its cluster. A serving node has the current settings.
 	var node *tampv1.NodeStatus
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
-		if _, node, err = findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetReady); err == nil {
+		if _, node, err = findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err == nil {
 			break
 		}
 		logger.Warn("waiting for the cluster", "cause", err)

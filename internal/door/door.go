@@ -49,6 +49,7 @@ type Session struct {
 	deliver      func(outcomes []*wire.Outcome, elsewhere bool)
 	heardAt      time.Duration
 	closed       bool
+	stuckUntil   time.Duration // One of its calls waits for a shard that is out of reach.
 
 	outcomes []*wire.Outcome
 	answered bool // It is in the door's answered list.
@@ -140,10 +141,10 @@ func (d *Door) Advance(now time.Duration) {
 	for _, l := range d.links {
 		d.flush(l)
 	}
-	elsewhere := len(d.answered) > 0 && !d.Ready(now)
+	elsewhere := len(d.answered) > 0 && !d.Serving(now)
 	for _, s := range d.answered {
 		if !s.closed {
-			s.deliver(s.outcomes, elsewhere)
+			s.deliver(s.outcomes, elsewhere || now < s.stuckUntil)
 		}
 		s.outcomes, s.answered = nil, false
 	}
@@ -157,11 +158,6 @@ func (d *Door) Leave() {
 	for e := d.polling.Front(); e != nil; e = e.Next() {
 		d.flag(e.Value.(*Session))
 	}
-}
-
-// Ready reports whether the door is staying, and the leader of every shard has lately heard it and been heard.
-func (d *Door) Ready(now time.Duration) bool {
-	return !d.leaving && !slices.ContainsFunc(d.links, func(l *link) bool { return now >= l.reachableUntil })
 }
 
 // Sessions returns the number of open sessions.

@@ -30,6 +30,7 @@ type link struct {
 	reachableUntil time.Duration
 	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
+	bestReach      uint32
 	claims         int // Without an outcome yet.
 
 	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.
@@ -119,7 +120,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 			}
 		}
 	}
-	l.heardAt, l.offers = now, r.GetOffers()
+	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
 	if mine {
 		l.reachableUntil = max(l.reachableUntil, time.Duration(r.GetEchoMs())*time.Millisecond+unreachableAfter)
 	}
@@ -134,6 +135,10 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 	if o.command.GetResult() != nil {
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
+	d.conclude(o, outcome)
+}
+
+func (d *Door) conclude(o *op, outcome *wire.Outcome) {
 	if o.others != nil {
 		if *o.others--; *o.others > 0 {
 			return
@@ -146,6 +151,9 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 
 // sweep resends what may be lost, and lets go of what nobody waits for.
 func (d *Door) sweep(l *link) {
+	if !l.reachable(d.now) && d.Serving(d.now) {
+		d.serveAround(l)
+	}
 	for _, o := range l.ops {
 		if o == nil {
 			continue
@@ -183,7 +191,7 @@ func (d *Door) flush(l *link) {
 		l.forwards++
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
-			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(),
+			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now),
 			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {

@@ -16,7 +16,8 @@ type doorHost struct {
 	door    *door.Door
 
 	// Published at each tick.
-	ready             atomic.Bool
+	ready, serving    atomic.Bool
+	reached           atomic.Uint64 // A bit for each shard.
 	sessions, waiting atomic.Uint64
 	tickedAt          atomic.Int64
 }
@@ -31,6 +32,8 @@ func (h *doorHost) tick(now time.Duration) {
 	h.door.Tick(now)
 	h.tickedAt.Store(int64(now))
 	h.ready.Store(h.door.Ready(now))
+	h.serving.Store(h.door.Serving(now))
+	h.reached.Store(h.door.Reached(now))
 	h.sessions.Store(uint64(h.door.Sessions()))
 	h.waiting.Store(uint64(h.door.Waiting()))
 }
@@ -53,6 +56,17 @@ func (h *doorHost) Forward(to uint64, f *wire.Forward) {
 func (n *Node) Ready() bool {
 	m, err := n.running()
 	return err == nil && m.door.ready.Load()
+}
+
+// Serving reports whether clients did well to stay at the door's last tick. Some shards may be out of reach.
+func (n *Node) Serving() bool {
+	m, err := n.running()
+	return err == nil && m.door.serving.Load()
+}
+
+// Reaches reports whether the door was serving, and reached a shard's leader, at its last tick.
+func (n *Node) Reaches(shard uint32) bool {
+	return n.Serving() && n.member.Load().door.reached.Load()>>shard&1 != 0
 }
 
 // Session is one client's stream of calls. Its methods never block, and take effect in order.

@@ -53,7 +53,7 @@ func (n *Node) Unfit() string {
 			return fmt.Sprintf("it is recovering shard %d", h.id)
 		}
 	}
-	if !n.Ready() {
+	if !n.Serving() {
 		return "it cannot reach the leader of every shard"
 	}
 	return ""

@@ -61,7 +61,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	if m == nil {
 		return status
 	}
-	status.Genesis, status.Id, status.Ready = m.genesis, m.id, n.Ready()
+	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Sessions, status.WaitingSlots = m.door.sessions.Load(), m.door.waiting.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()

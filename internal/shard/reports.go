@@ -9,6 +9,8 @@ import (
 
 const (
 	heartbeatEvery = 50 * time.Millisecond
+	// A door pings every 100 ms. One that has not been heard for this long is no place to send clients.
+	doorSilence = 500 * time.Millisecond
 	// A report ends once it has this many bytes of outcomes.
 	maxReportBytes = 1 << 20
 )
@@ -19,6 +21,8 @@ type doorLink struct {
 	// From the door's latest Forward.
 	door, number uint64
 	echoMs       int64
+	reach        uint32
+	heardAt      time.Duration
 
 	outcomes   []*wire.Outcome
 	offered    []*wire.Offer
@@ -43,6 +47,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		return nil
 	}
 	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
+	link.reach, link.heardAt = f.GetReach(), l.now
 	return link
 }
 
@@ -68,6 +73,12 @@ func (l *leader) report() (more bool) {
 	if l.dispatcher.Throttle(l.backlog()) == "" {
 		offers, more = l.dispatcher.Offers()
 	}
+	var bestReach uint32
+	for _, link := range l.doors {
+		if l.now-link.heardAt < doorSilence {
+			bestReach = max(bestReach, link.reach)
+		}
+	}
 	for _, link := range l.doors {
 		if len(link.outcomes) == 0 && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
 			continue
@@ -77,7 +88,7 @@ func (l *leader) report() (more bool) {
 			link.reports++
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
-				Outcomes: link.takeOutcomes(), Offers: offers,
+				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach,
 			})
 		}
 	}

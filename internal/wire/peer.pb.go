@@ -34,7 +34,9 @@ type Forward struct {
 	Ids      []uint64   `protobuf:"varint,4,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Rises with each Forward. The leader drops one that was overtaken or repeated.
-	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// How many shards the door reaches.
+	Reach         uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Forward) GetNumber() uint64 {
 	return 0
 }
 
+func (x *Forward) GetReach() uint32 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
 // From a shard's leader to a door: outcomes and the work on offer. It is also the leader's heartbeat.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -123,7 +132,9 @@ type Report struct {
 	Offers   []*Offer   `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
 	// One more than in the term's last report to this node, or two more if a Forward went missing meanwhile.
 	// So a door that sees no gap knows that nothing was lost, however slow the leader is.
-	Number        uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	// The most shards that any door which the leader has lately heard reaches.
+	BestReach     uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +214,13 @@ func (x *Report) GetOffers() []*Offer {
 func (x *Report) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Report) GetBestReach() uint32 {
+	if x != nil {
+		return x.BestReach
 	}
 	return 0
 }
@@ -408,14 +426,15 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xbc\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
 	"\asent_ms\x18\x03 \x01(\x03R\x06sentMs\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"\xd1\x01\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05reach\x18\a \x01(\rR\x05reach\"\xf0\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -423,7 +442,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aecho_ms\x18\x04 \x01(\x03R\x06echoMs\x12.\n" +
 	"\boutcomes\x18\x05 \x03(\v2\x12.tamp.wire.OutcomeR\boutcomes\x12(\n" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\x12\x16\n" +
-	"\x06number\x18\a \x01(\x04R\x06number\"3\n" +
+	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"best_reach\x18\b \x01(\rR\tbestReach\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xd0\x03\n" +

@@ -968,7 +968,9 @@ type NodeStatus struct {
 	// Why this node should get no traffic, for the operator. Empty if it is fit.
 	Unfit string `protobuf:"bytes,14,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// Set if asked for.
-	Detail        *NodeDetail `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail *NodeDetail `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
+	// True if this node is ready, or reaches some shards and knows of no node that reaches more.
+	Serving       bool `protobuf:"varint,16,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *NodeStatus) GetDetail() *NodeDetail {
 		return x.Detail
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
 }
 
 // The part of a node's status that is larger.
@@ -1797,7 +1806,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"diskWaitMs\x12\x15\n" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
-	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\"\xff\x03\n" +
+	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\"\x99\x04\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -1817,7 +1826,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0epeak_rss_bytes\x18\f \x01(\x04R\fpeakRssBytes\x12&\n" +
 	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes\x12\x14\n" +
 	"\x05unfit\x18\x0e \x01(\tR\x05unfit\x12+\n" +
-	"\x06detail\x18\x0f \x01(\v2\x13.tamp.v1.NodeDetailR\x06detail\"\xd6\x02\n" +
+	"\x06detail\x18\x0f \x01(\v2\x13.tamp.v1.NodeDetailR\x06detail\x12\x18\n" +
+	"\aserving\x18\x10 \x01(\bR\aserving\"\xd6\x02\n" +
 	"\n" +
 	"NodeDetail\x12)\n" +
 	"\aworkers\x18\x01 \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x121\n" +

@@ -133,7 +133,7 @@ func (x *SessionRequest) GetCalls() []*Call {
 type SessionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// This node cannot reach a leader. Try another.
+	// This node cannot reach a leader, and another may. Try another.
 	Elsewhere     bool `protobuf:"varint,2,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
