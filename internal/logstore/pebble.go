@@ -10,7 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const memTableBytes = 16 << 20
+// Pebble reuses a write-ahead file once its memtable is flushed. Syncing a reused file writes no
+// metadata and is quicker, so memtables are small, and many may wait for a slow flush.
+const (
+	memTableBytes    = 2 << 20
+	waitingMemTables = 32
+	tableBytes       = 32 << 20
+)
 
 // pebbleOptions suit a log: written in key order, deleted from the front, and read only at boot.
 func pebbleOptions(fs vfs.FS, faults chan<- error) *pebble.Options {
@@ -30,14 +36,14 @@ func pebbleOptions(fs vfs.FS, faults chan<- error) *pebble.Options {
 		},
 		CacheSize:                   1 << 20,
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: waitingMemTables,
 		// Stalling writes to keep reads fast would buy nothing.
 		L0StopWritesThreshold: 1000,
 		// One level holds everything, so a table is moved once and then dropped whole.
 		LBaseMaxBytes: 1 << 40,
 	}
 	for level := range o.Levels {
-		o.TargetFileSizes[level] = 2 * memTableBytes
+		o.TargetFileSizes[level] = tableBytes
 		o.Levels[level].BlockSize = 256 << 10
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
