@@ -121,6 +121,8 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 		}
 	}
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
+	// A ping that is nearly due goes now, while both nodes are awake.
+	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4
 	if mine {
 		l.reachableUntil = max(l.reachableUntil, time.Duration(r.GetEchoMs())*time.Millisecond+unreachableAfter)
 	}

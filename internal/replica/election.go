@@ -31,7 +31,8 @@ type election struct {
 	leader uint64
 	// timer counts down to a campaign. candidacies counts those since there was last a leader.
 	timer, candidacies uint64
-	// Only on a leader: the first entry of its term, and how its own disk keeps up.
+	// Only on a leader: the tick of its election, the first entry of its term, and how its own disk keeps up.
+	wonAt uint64
 	first position
 	pace  pace
 }
@@ -64,7 +65,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 	switch {
 	case s.RaftState == was:
 	case s.RaftState == raft.StateLeader:
-		e.first, e.pace = r.log.last(), pace{since: r.ticks}
+		e.wonAt, e.first, e.pace = r.ticks, r.log.last(), pace{since: r.ticks}
 		for _, p := range r.peers {
 			p.heardAt, p.pace = r.ticks, e.pace
 		}
@@ -132,6 +133,9 @@ func (r *Replica) tickLeader() {
 	r.raft.Tick()
 	r.drain()
 }
+
+// Beats reports whether this is a leader whose last Tick made heartbeats.
+func (r *Replica) Beats() bool { return r.leads() && (r.ticks-r.election.wonAt)%heartbeatTicks == 0 }
 
 // announceResignation spares the followers their timeout, if they can still hear this member.
 func (r *Replica) announceResignation() {

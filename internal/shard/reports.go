@@ -62,6 +62,13 @@ func (l *leader) answer(r request, outcome *wire.Outcome) {
 	}
 }
 
+// beat brings the next reports forward to leave with Raft's heartbeats, so that an idle member wakes once for both.
+func (l *leader) beat() {
+	for _, link := range l.doors {
+		link.reportedAt = l.now - heartbeatEvery
+	}
+}
+
 func (l *leader) hasNews() bool {
 	return slices.ContainsFunc(l.doors, func(link *doorLink) bool { return len(link.outcomes) > 0 })
 }

@@ -100,6 +100,9 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 func (s *Shard) Tick(now time.Duration) {
 	s.now = now
 	s.replica.Tick(now)
+	if s.leader != nil && s.replica.Beats() {
+		s.leader.beat()
+	}
 	if s.leader != nil {
 		s.leader.rebalance()
 	}
