@@ -49,9 +49,7 @@ type call struct {
 	// The rest is guarded by session.mu.
 	over bool
 	// id is that of its latest copy on the present stream, or 0 if it is waiting to be sent.
-	id uint64
-	// waited counts the time since then during which the node was talking.
-	waited  time.Duration
+	id      uint64
 	resends int
 	// throttled is the last refusal that it waited out.
 	throttled *tampv1.Refusal
@@ -64,6 +62,8 @@ type sending struct {
 	wire *tampv1.Call
 	// owedBytes is 0 for a poll or a renewal, which do not count as owed.
 	owedBytes int
+	// lostAt is a reading of session.talked. Until then, a tick need not follow any pointer of this copy.
+	lostAt time.Duration
 }
 
 // A session keeps calls until they are answered, over as many streams as that takes.
@@ -82,6 +82,7 @@ type session struct {
 	closed  bool
 	stream  *stream // Nil between streams.
 	lastID  uint64
+	talked  time.Duration // The time during which a node was talking.
 	queue   []*call
 	// renewals go ahead of the queue, which waits while the node owes too many answers.
 	renewals []*call
@@ -214,8 +215,8 @@ func (s *session) take(st *stream) (frame []sending) {
 			c.asked = time.Now() // A decline or a release that the session made itself.
 		}
 		s.lastID++
-		c.id, c.waited = s.lastID, 0
-		sent := sending{call: c, wire: &wires[len(frame)]}
+		c.id = s.lastID
+		sent := sending{call: c, wire: &wires[len(frame)], lostAt: s.talked + c.allowance()}
 		sent.wire.Id, sent.wire.Request = c.id, c.request.GetRequest()
 		if c.request.GetPoll() == nil && c.request.GetRenew() == nil {
 			sent.owedBytes = size + 1
@@ -328,18 +329,16 @@ func (s *session) age(st *stream) {
 	}
 	var lost []uint64
 	copies := 0
+	s.talked += tick
 	for id, sent := range s.sent {
-		c := sent.call
-		if c.id == id || c.over {
-			c.waited += tick
-		}
-		switch {
+		switch c := sent.call; {
+		case s.talked <= sent.lostAt:
 		case c.over:
 			// Kept for a while, so that an observer sees what became of it.
-			if c.waited > 2*maxResendAfter {
+			if s.talked > sent.lostAt+2*maxResendAfter {
 				s.forget(id, sent)
 			}
-		case c.id != id || c.waited <= c.allowance():
+		case c.id != id:
 		case c.request.GetPoll() != nil:
 			lost = append(lost, id)
 		case copies < maxCopiesPerTick:
