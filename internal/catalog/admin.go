@@ -116,11 +116,13 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.history.wake()
 	// Nothing could resume deleting once the name is gone.
 	t.dropped, t.deletingPaused = true, false
+	c.unblockGarbage(t)
 	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())
 	c.droppedIDs[req.GetTable()] = t.table
-	t.retention, t.forced = nil, nil
+	t.forced = nil
+	c.setRetention(t, nil)
 	if c.formats[t.spec.GetFormat()]--; c.formats[t.spec.GetFormat()] == 0 {
 		delete(c.formats, t.spec.GetFormat())
 	}

@@ -94,6 +94,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
 	}
 	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
+	c.unblockGarbage(t)
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
 	} else if req.GetMerge() != nil {

@@ -54,24 +54,27 @@ type Catalog struct {
 	backups  backups
 
 	// The rest is derived.
-	gauges        gauges
-	formats       map[string]int    // How many tables have each.
-	droppedIDs    map[string]uint64 // The last dropped table of each name.
-	dueGarbage    *btree.BTreeG[garbageHead]
-	lastDueMs     int64
-	holding       btree.Map[uint64, *Table] // Tables with held garbage.
-	shelving      btree.Map[uint64, *Table] // Tables with unneeded objects.
-	suspects      btree.Set[uint64]
-	ranking       ranking
-	troubled      btree.Map[uint64, *Job] // Jobs that have failed.
-	failingJobs   int64
-	images        btree.Map[uint64, *Image] // Of the tables that are not in stale.
-	stale         []*Table
-	entries       uint64 // Applied by this process.
-	followed      followed
-	observer      Observer
-	runs, newRuns []Run  // Scratch.
-	buf           []byte // Scratch.
+	gauges         gauges
+	formats        map[string]int    // How many tables have each.
+	droppedIDs     map[string]uint64 // The last dropped table of each name.
+	dueGarbage     *btree.BTreeG[garbageHead]
+	blockedGarbage *btree.BTreeG[garbageHead] // Taken out of dueGarbage until a pause or a pin ends.
+	lastDueMs      int64
+	holding        btree.Map[uint64, *Table] // Tables with held garbage.
+	shelving       btree.Map[uint64, *Table] // Tables with unneeded objects.
+	retaining      btree.Map[uint64, *Table] // Tables with a retention.
+	suspects       btree.Set[uint64]
+	ranking        ranking
+	troubled       btree.Map[uint64, *Job] // Jobs that have failed.
+	failingJobs    int64
+	images         btree.Map[uint64, *Image] // Of the tables that are not in stale.
+	stale          []*Table
+	staleGoal      int    // How many the last Prepare left, or 0 after a Freeze.
+	entries        uint64 // Applied by this process.
+	followed       followed
+	observer       Observer
+	runs, newRuns  []Run  // Scratch.
+	buf            []byte // Scratch.
 }
 
 type gauges struct {
@@ -81,20 +84,21 @@ type gauges struct {
 // New returns an empty catalog.
 func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return &Catalog{
-		shard:        shard,
-		incarnations: []uint32{incarnation},
-		settings:     overlay(defaultSettings, settings),
-		totals:       &wire.Totals{},
-		tables:       map[uint64]*Table{},
-		byName:       map[string]*Table{},
-		droppedIDs:   map[string]uint64{},
-		formats:      map[string]int{},
-		leases:       newLeaseSet(),
-		waiting:      map[uint64]*Job{},
-		verdicts:     verdictMemory{pages: map[uint64]*verdictPage{}},
-		dueGarbage:   btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
-		observer:     nobody{},
-		backups:      backups{Backups: &wire.Backups{}},
+		shard:          shard,
+		incarnations:   []uint32{incarnation},
+		settings:       overlay(defaultSettings, settings),
+		totals:         &wire.Totals{},
+		tables:         map[uint64]*Table{},
+		byName:         map[string]*Table{},
+		droppedIDs:     map[string]uint64{},
+		formats:        map[string]int{},
+		leases:         newLeaseSet(),
+		waiting:        map[uint64]*Job{},
+		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
+		dueGarbage:     btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
+		blockedGarbage: btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
+		observer:       nobody{},
+		backups:        backups{Backups: &wire.Backups{}},
 	}
 }
 
@@ -177,6 +181,9 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
 }
 
+// Shard returns the number of the shard whose state this is.
+func (c *Catalog) Shard() uint32 { return c.shard }
+
 // TimeMs returns shard time: that of the last entry.
 func (c *Catalog) TimeMs() int64 { return c.timeMs }
 
@@ -206,6 +213,13 @@ func (c *Catalog) TablesAfter(id uint64) func(yield func(*Table) bool) {
 	}
 }
 
+// RetainingAfter is TablesAfter for the tables that have a retention.
+func (c *Catalog) RetainingAfter(id uint64) func(yield func(*Table) bool) {
+	return func(yield func(*Table) bool) {
+		c.retaining.Ascend(id+1, func(_ uint64, t *Table) bool { return yield(t) })
+	}
+}
+
 // GarbageFiles returns the number of replaced files that are not yet deleted.
 func (c *Catalog) GarbageFiles() uint64 { return uint64(c.gauges.garbage) }
 
@@ -215,9 +229,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.Tables, s.Files = uint64(len(c.byName)), uint64(c.gauges.files)
 	s.BacklogRuns = backlog(c.gauges.pairs, c.gauges.quarantined)
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
-	if oldest, ok := c.dueGarbage.Min(); ok && oldest.dueMs <= c.timeMs {
-		s.GarbageOverdueMs = uint64(max(1, c.timeMs-oldest.dueMs))
-	}
+	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/btree"
+
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -196,6 +198,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	c.touch(t)
 	if head, ok := t.garbageHead(); ok {
 		c.dueGarbage.Delete(head)
+		c.blockedGarbage.Delete(head)
 	}
 	g := &t.garbage
 	files, heldFiles := g.files, g.heldFiles
@@ -252,24 +255,54 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 }
 
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
+// It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
 func (c *Catalog) DueGarbage(limit int) []*Garbage {
 	var due []*Garbage
+	var blocked []garbageHead
 	c.dueGarbage.Scan(func(head garbageHead) bool {
 		if head.dueMs > c.timeMs {
 			return false
 		}
-		if t := c.tables[head.table]; !t.deletingPaused {
-			g := c.garbageOf(t)
-			for _, body := range t.garbage.records {
-				if g.ripe(parseGarbage(body)) {
-					due = append(due, g)
-				}
-				break
-			}
+		if t := c.tables[head.table]; t.garbageBlocked() {
+			blocked = append(blocked, head)
+		} else {
+			due = append(due, c.garbageOf(t))
 		}
 		return len(due) < limit
 	})
+	for _, head := range blocked {
+		c.dueGarbage.Delete(head)
+		c.blockedGarbage.Set(head)
+	}
 	return due
+}
+
+// garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
+func (t *Table) garbageBlocked() bool {
+	if pin, pinned := t.pins.Min(); pinned && !t.deletingPaused {
+		for _, body := range t.garbage.records {
+			return parseGarbage(body).stamp >= pin
+		}
+	}
+	return t.deletingPaused
+}
+
+// unblockGarbage follows the end of a pause or a pin.
+func (c *Catalog) unblockGarbage(t *Table) {
+	if head, ok := t.garbageHead(); ok && !t.garbageBlocked() {
+		c.blockedGarbage.Delete(head)
+		c.dueGarbage.Set(head)
+	}
+}
+
+// garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
+func (c *Catalog) garbageOverdueMs() (overdue uint64) {
+	for _, heads := range []*btree.BTreeG[garbageHead]{c.dueGarbage, c.blockedGarbage} {
+		if oldest, ok := heads.Min(); ok && oldest.dueMs <= c.timeMs {
+			overdue = max(overdue, 1, uint64(c.timeMs-oldest.dueMs))
+		}
+	}
+	return overdue
 }
 
 // HeldGarbage returns the tables that have held garbage.

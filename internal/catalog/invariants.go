@@ -47,6 +47,15 @@ func (c *Catalog) checkTable(t *Table) error {
 	if files, held := t.garbage.measure(); files != t.garbage.files || held != t.garbage.heldFiles {
 		return fmt.Errorf("it has %d garbage files and %d held, but counts %d and %d", files, held, t.garbage.files, t.garbage.heldFiles)
 	}
+	if head, ok := t.garbageHead(); ok {
+		_, due := c.dueGarbage.Get(head)
+		if _, blocked := c.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {
+			return fmt.Errorf("its garbage is indexed as due (%v) and as blocked (%v)", due, blocked)
+		}
+	}
+	if _, indexed := c.retaining.Get(t.table); indexed != (t.retention != nil) {
+		return fmt.Errorf("its retention is %v, but being indexed is %v", t.retention, indexed)
+	}
 	if err := c.checkKept(t); err != nil {
 		return err
 	}

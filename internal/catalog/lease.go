@@ -97,6 +97,7 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 	}
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		l.table.pins.Delete(l.counter)
+		c.unblockGarbage(l.table)
 	} else if v.end() != endCommitted {
 		c.suspects.Insert(l.table.table)
 	}

@@ -65,7 +65,8 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
-	t.retention, t.forced, t.lastAlter = h.GetRetention(), h.GetForced(), h.GetLastAlter()
+	t.forced, t.lastAlter = h.GetForced(), h.GetLastAlter()
+	c.setRetention(t, h.GetRetention())
 	if t.dropped {
 		c.droppedIDs[t.spec.GetName()] = t.table
 	} else {

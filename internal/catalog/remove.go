@@ -23,11 +23,19 @@ const (
 // Retention returns how long the table keeps its windows, or nil.
 func (t *tableState) Retention() *tampv1.Retention { return t.retention }
 
+func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
+	if r.GetSeconds() == 0 {
+		t.retention = nil
+		c.retaining.Delete(t.table)
+	} else {
+		t.retention = r
+		c.retaining.Set(t.table, t)
+	}
+}
+
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
-	if t.retention = r; r.GetSeconds() == 0 {
-		t.retention = nil
-	} else if r.GetCutoff() > math.MinInt64 {
+	if c.setRetention(t, r); t.retention != nil && r.GetCutoff() > math.MinInt64 {
 		c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
 	}
 }

@@ -25,14 +25,31 @@ type frozen struct {
 	ledger ledger
 }
 
-// Freeze returns the state as it is now. It visits only the tables that changed since the last
-// call, and copies none of their files. Equal states write equal bytes.
-func (c *Catalog) Freeze() io.WriterTo {
-	for _, t := range c.stale {
+// tablesPerStep take about a millisecond to prepare.
+const tablesPerStep = 1024
+
+// Prepare does a step of Freeze's work ahead of it, and reports whether none is left. Each call also
+// covers the tables that changed since the last, so it gets there however fast they change.
+func (c *Catalog) Prepare() (done bool) {
+	c.staleGoal = max(0, cmp.Or(c.staleGoal, len(c.stale))-tablesPerStep)
+	c.makeImages(len(c.stale) - c.staleGoal)
+	return c.staleGoal == 0
+}
+
+// makeImages takes the tables that changed first.
+func (c *Catalog) makeImages(n int) {
+	for _, t := range c.stale[:n] {
 		t.stale = false
 		c.images.Set(t.table, t.Image())
 	}
-	c.stale = nil
+	c.stale = c.stale[n:]
+}
+
+// Freeze returns the state as it is now. It visits only the tables that changed since the last
+// call, and copies none of their files. Equal states write equal bytes.
+func (c *Catalog) Freeze() io.WriterTo {
+	c.makeImages(len(c.stale))
+	c.staleGoal = 0
 	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy()}
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -39,9 +40,13 @@ func NewSeen(root string) *Seen { return &Seen{root: root, tables: map[uint64]st
 // Add takes any path, and ignores one that Tamp cannot have named.
 func (s *Seen) Add(path string) {
 	if name, ok := catalog.ParsePath(s.root, path); ok {
-		s.paths = append(s.paths, path)
-		s.tables[name.Table] = struct{}{}
+		s.add(path, name)
 	}
+}
+
+func (s *Seen) add(path string, name catalog.ObjectName) {
+	s.paths = append(s.paths, path)
+	s.tables[name.Table] = struct{}{}
 }
 
 // Sweep takes what is needed to judge the paths. The catalog must come from a linearizable read that
@@ -55,21 +60,26 @@ func (s *Seen) Paths() []string { return s.paths }
 
 func (s *Seen) full() bool { return len(s.paths) >= sweepPaths || len(s.tables) >= sweepTables }
 
-// list adds the objects under a prefix that follow a path, until s is full. It returns where to go on
-// from, or "" at the end.
-func (s *Seen) list(ctx context.Context, store Store, prefix, after string) (string, error) {
+// list adds a shard's objects under a prefix that follow a path, until s is full. It returns where to go on
+// from, or "" at the end. Another shard's table costs it one page at most.
+func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, after string) (string, error) {
 	for {
 		page, err := store.List(ctx, prefix, after)
 		if err != nil {
 			return "", err
 		}
 		for _, object := range page {
-			s.Add(object.Path)
+			after = object.Path
+			if name, ok := catalog.ParsePath(s.root, after); ok && catalog.ShardOfTableID(name.Table) == shard {
+				s.add(after, name)
+			} else if ok {
+				after = path.Dir(after) + "/:" // Names start with a digit, and ':' follows '9'.
+			}
 		}
 		if len(page) < s3store.PageSize {
 			return "", nil
 		}
-		if after = page[len(page)-1].Path; s.full() {
+		if s.full() {
 			return after, nil
 		}
 	}
@@ -162,7 +172,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	for _, table := range due {
 		v, began := s.visits[table], time.Now()
 		for after, more := "", true; more; more = after != "" {
-			if after, err = seen.list(ctx, store, v.folder, after); err == nil && seen.full() {
+			if after, err = seen.list(ctx, store, catalog.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
 				err = s.deleteOrphans(ctx, store, seen)
 				seen = NewSeen(root)
 			}
@@ -210,10 +220,11 @@ type fullSweep struct {
 func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	var (
 		root, folder string
+		shard        uint32
 		timeMs       int64
 	)
 	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
-		root, folder, timeMs = c.Settings().GetRoot(), c.Folder(), c.TimeMs()
+		root, folder, shard, timeMs = c.Settings().GetRoot(), c.Folder(), c.Shard(), c.TimeMs()
 	})
 	if store == nil {
 		return minSweepRest, err
@@ -229,7 +240,7 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	}
 
 	start, seen := time.Now(), NewSeen(root)
-	after, err := seen.list(ctx, store, folder, s.after)
+	after, err := seen.list(ctx, store, shard, folder, s.after)
 	if err == nil {
 		err = s.deleteOrphans(ctx, store, seen)
 	}

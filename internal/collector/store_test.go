@@ -36,7 +36,7 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	store, paths := realStore(t, s3store.PageSize+1)
 	listed := func() []string {
 		seen := NewSeen("tamp")
-		if _, err := seen.list(t.Context(), store, "tamp/000000a1/", ""); err != nil {
+		if _, err := seen.list(t.Context(), store, 0, "tamp/000000a1/", ""); err != nil {
 			t.Fatal(err)
 		}
 		return seen.Paths()
@@ -55,6 +55,21 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	undeleted, err := deleteAll(t.Context(), store, append([]string{"tamp/absent"}, paths[1:]...))
 	if got := listed(); err != nil || len(undeleted) > 0 || !slices.Equal(got, paths[:1]) {
 		t.Fatal(got, undeleted, err)
+	}
+}
+
+func TestAListingSkipsTheTablesOfOtherShards(t *testing.T) {
+	b := &bucket{objects: map[string]int64{}}
+	for i := range 5 * s3store.PageSize {
+		b.objects[fmt.Sprintf("tamp/000000a1/65/%d-x", i+1)] = 1
+	}
+	own := []string{"tamp/000000a1/64/1-x", "tamp/000000a1/6528/1-x", "tamp/000000a1/704/1-x"}
+	for _, path := range own {
+		b.objects[path] = 1
+	}
+	seen := NewSeen("tamp")
+	if _, err := seen.list(t.Context(), b, 0, "tamp/000000a1/", ""); err != nil || !slices.Equal(seen.Paths(), own) || b.requests != 2 {
+		t.Fatalf("listed %v in %d requests (%v)", seen.Paths(), b.requests, err)
 	}
 }
 

@@ -101,6 +101,7 @@ type Machine interface {
 	// Apply gets each committed entry that a Machine proposed, in order.
 	Apply(term uint64, data []byte)
 	// Freeze returns the state as it is now, cheaply. It is written off the loop.
+	// It may instead do a step towards that and return nil, and is then asked again at each Apply.
 	Freeze() io.WriterTo
 	// Restore replaces the state with a decoded snapshot, or with the initial state if that is nil.
 	// It is never called between Lead and Follow.

@@ -63,7 +63,11 @@ func (r *Replica) saveSnapshotIfDue() {
 	if s.saving != nil || grown < gap && s.failedCopies < maxFailedCopies {
 		return
 	}
-	at, file, state := l.at(r.applier.index), r.newFile(), r.machine.Freeze()
+	state := r.machine.Freeze()
+	if state == nil {
+		return
+	}
+	at, file := l.at(r.applier.index), r.newFile()
 	s.saving, s.unwanted = &wire.Snapshot{File: file, Index: at.Index, Term: at.Term, Era: r.applier.era}, false
 	r.chores = append(r.chores, func() { r.env.SaveSnapshot(file, state) })
 }

@@ -21,7 +21,7 @@ const (
 
 	// A pass lets the shard's loop go on after looking at this many tables.
 	tablesPerVisit = 2048
-	// Passes are this far apart, and further in a shard of many tables.
+	// Passes are this far apart, and further in a shard where many tables have a retention.
 	restPerVisit    = 500 * time.Millisecond
 	parallelAlters  = 256
 	warningInterval = 10 * time.Minute
@@ -98,14 +98,11 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 		err = shard.Inspect(ctx, func(c *catalog.Catalog) {
 			seen := 0
 			more = false
-			for t := range c.TablesAfter(after) {
+			for t := range c.RetainingAfter(after) {
 				if more = seen == tablesPerVisit; more {
 					break
 				}
 				seen, after = seen+1, t.ID()
-				if t.Retention() == nil {
-					continue
-				}
 				if r := next(t.Retention(), now); r != nil {
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: t.ID(), Revision: t.Info().GetRevision(), Retention: r})
 				} else if stalled == nil && Stalled(t.Retention(), now) {

@@ -170,7 +170,12 @@ func (s *Shard) apply(entry *wire.Entry) []*wire.Outcome {
 	return s.catalog.Apply(entry)
 }
 
-func (m machine) Freeze() io.WriterTo { return m.catalog.Freeze() }
+func (m machine) Freeze() io.WriterTo {
+	if !m.catalog.Prepare() {
+		return nil
+	}
+	return m.catalog.Freeze()
+}
 
 func (m machine) Restore(decoded any) {
 	if decoded == nil {
