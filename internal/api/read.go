@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/catalog"
@@ -97,19 +99,22 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 	r := read[tampv1.ListJobsResponse]{
 		method: tampv1.Tamp_ListJobs_FullMethodName, request: req,
 		local: func(shard uint32) (err error) {
-			part := &tampv1.ListJobsResponse{}
+			var jobs iter.Seq[*tampv1.JobStatus]
+			var more bool
 			describe := func(c *catalog.Catalog, t *catalog.Table) {
-				part.Jobs, part.More = c.Jobs(t, req, list.limit-len(list.Jobs))
+				jobs, more = c.Jobs(t, req, list.limit-len(list.Jobs))
 			}
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)
 			} else {
 				err = statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) }))
 			}
-			list.add(part)
+			if err == nil {
+				list.add(jobs, more)
+			}
 			return err
 		},
-		send: func(part *tampv1.ListJobsResponse) error { list.add(part); return nil },
+		send: func(part *tampv1.ListJobsResponse) error { list.add(slices.Values(part.Jobs), part.More); return nil },
 	}
 	if req.Table != "" {
 		return &list.ListJobsResponse, r.ofTable(ctx, s, req.Table)
@@ -123,9 +128,9 @@ type jobList struct {
 	limit, bytes int
 }
 
-func (l *jobList) add(part *tampv1.ListJobsResponse) {
-	l.More = l.More || part.More
-	for _, job := range part.Jobs {
+func (l *jobList) add(jobs iter.Seq[*tampv1.JobStatus], more bool) {
+	l.More = l.More || more
+	for job := range jobs {
 		if l.bytes += job.SizeVT(); len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
 			l.More = true
 			return

@@ -50,7 +50,7 @@ func resultOf(lease *tampv1.Lease, runs int, rows uint64) *wire.Command {
 	for i := range runs {
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint(Prefix("tamp", MaxShards, req.Token), i, ".sst"), Bytes: 1, Rows: rows}}})
 	}
-	return &wire.Command{Op: &wire.Command_Commit{Commit: req}}
+	return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
 }
 
 func (c *backedUp) beginIngest(runs int) *wire.Command {

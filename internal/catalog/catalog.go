@@ -130,8 +130,6 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Result:
 		return c.commit(cmd.GetOwner(), op.Result)
-	case *wire.Command_Commit:
-		return c.commit(cmd.GetOwner(), ResultOf(op.Commit))
 	case *wire.Command_Grant:
 		return c.grant(cmd.GetOwner(), op.Grant)
 	case *wire.Command_Renew:

@@ -242,13 +242,11 @@ func (c *Catalog) allJobs() []*Job {
 	return jobs
 }
 
-func (j *Job) status() *tampv1.JobStatus {
+// status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
+func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
 		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
-		Job: &tampv1.Job{
-			Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones,
-			Inputs: Unpack(j.inputs, j.Table.root, j.Table.table),
-		},
+		Job:    &tampv1.Job{Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
 	if j.lease != nil {
@@ -259,5 +257,9 @@ func (j *Job) status() *tampv1.JobStatus {
 	if blames := j.Trouble.GetBlames(); len(blames) > 0 {
 		s.BadPath = blames[len(blames)-1].GetPath()
 	}
-	return s
+	inputs, root, table := j.inputs, j.Table.root, j.Table.table
+	return func() *tampv1.JobStatus {
+		s.Job.Inputs = Unpack(inputs, root, table)
+		return s
+	}
 }

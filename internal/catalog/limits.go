@@ -45,13 +45,12 @@ const (
 )
 
 // Check reports why a command may not enter the log. It needs no state, so any door can call it.
+// It passes no result: one comes only from ResultOf, after CheckCommit.
 func Check(cmd *wire.Command) error {
-	if size := cmd.SizeVT(); size > MaxCommandBytes {
-		return fmt.Errorf("the request is %d bytes, and the limit is %d", size, MaxCommandBytes)
+	if err := checkSize(cmd.SizeVT()); err != nil {
+		return err
 	}
 	switch op := cmd.GetOp().(type) {
-	case *wire.Command_Commit:
-		return checkCommit(op.Commit)
 	case *wire.Command_Claim:
 		return checkPoll(op.Claim.GetPoll())
 	case *wire.Command_Renew:
@@ -90,6 +89,13 @@ func Check(cmd *wire.Command) error {
 		return CheckSettings(op.Configure.GetSettings())
 	}
 	return errors.New("the request is empty, or of a kind that this release does not know")
+}
+
+func checkSize(bytes int) error {
+	if bytes > MaxCommandBytes {
+		return fmt.Errorf("the request is %d bytes, and the limit is %d", bytes, MaxCommandBytes)
+	}
+	return nil
 }
 
 func atMost[N int | uint32 | uint64](what string, n, limit N) error {
@@ -153,7 +159,11 @@ func checkRelease(req *tampv1.ReleaseRequest) error {
 		checkText("the reason", req.GetReason(), maxReasonBytes), checkText("the bad path", req.GetBadPath(), maxPathBytes))
 }
 
-func checkCommit(req *tampv1.CommitRequest) error {
+// CheckCommit is Check for a commit.
+func CheckCommit(req *tampv1.CommitRequest) error {
+	if err := checkSize(req.SizeVT()); err != nil {
+		return err
+	}
 	if (req.GetProducer() == "") != (req.GetSequence() == 0) {
 		return errors.New("a producer and a sequence, from 1, go together")
 	}

@@ -63,7 +63,7 @@ func TestScripts(t *testing.T) {
 				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
 			case "jobs":
 				jobs, _ := c.Jobs(nil, nil, 10)
-				for _, j := range jobs {
+				for j := range jobs {
 					fmt.Fprintf(&out, "job %d: %v, %d inputs, %d failures %q %s\n", j.GetJob().GetId(), j.GetState(),
 						len(j.GetJob().GetInputs()), j.GetFailures(), j.GetLastFailure(), j.GetBadPath())
 				}
@@ -80,7 +80,12 @@ func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {
 	d.MaybeScanArgs(t, "ms", &entry.TimeMs)
 	for line := range strings.Lines(d.Input) {
 		cmd := &wire.Command{}
-		parse(t, line, cmd)
+		line, commit, isCommit := strings.Cut(line, "commit {")
+		if parse(t, line, cmd); isCommit {
+			call := &tampv1.Call{}
+			parse(t, "commit {"+commit, call)
+			cmd.Op = &wire.Command_Result{Result: ResultOf(call.GetCommit())}
+		}
 		entry.Commands = append(entry.Commands, cmd)
 	}
 	return entry

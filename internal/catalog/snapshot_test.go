@@ -24,7 +24,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 			f := &tampv1.File{Path: Prefix(o.GetRoot(), o.GetTableId(), req.GetToken()) + name, Bytes: 1, Rows: rows}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
 		}
-		one(&wire.Command{Op: &wire.Command_Commit{Commit: req}})
+		one(&wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
 	}
 	spec := &tampv1.TableSpec{Name: "t", Format: "f"}
 	one(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
@@ -100,8 +100,6 @@ func FuzzLoad(f *testing.F) {
 func FuzzCommand(f *testing.F) {
 	token := &tampv1.Token{Incarnation: 1, Counter: 6}
 	for _, cmd := range []*wire.Command{
-		{Op: &wire.Command_Commit{Commit: &tampv1.CommitRequest{Token: token, Drops: &tampv1.Drops{Overwritten: 2}}}},
-		{Op: &wire.Command_Commit{Commit: &tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "tamp/00000001/64/6-x", Bytes: 1, Rows: 2}}}}}}},
 		{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: token, Cause: 3, BadPath: "tamp/00000001/64/5-a"}}},
 		{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: 64}}},
 		{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Policy: &tampv1.Policy{FanIn: 2}}}},
@@ -115,9 +113,30 @@ func FuzzCommand(f *testing.F) {
 		if cmd.UnmarshalVT(b) != nil || Check(cmd) != nil || cmd.GetClaim() != nil {
 			return
 		}
-		c := New(0, 1, nil)
-		churn(t, c, 3)
-		c.Apply(&wire.Entry{Commands: []*wire.Command{cmd, cmd}})
-		reloaded(t, c)
+		applyTwice(t, cmd)
 	})
+}
+
+// The same goes for CheckCommit.
+func FuzzCommit(f *testing.F) {
+	token := &tampv1.Token{Incarnation: 1, Counter: 6}
+	for _, req := range []*tampv1.CommitRequest{
+		{Token: token, Drops: &tampv1.Drops{Overwritten: 2}},
+		{Token: token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "tamp/00000001/64/6-x", Bytes: 1, Rows: 2}}}}},
+	} {
+		b, _ := req.MarshalVT()
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if req := new(tampv1.CommitRequest); req.UnmarshalVT(b) == nil && CheckCommit(req) == nil {
+			applyTwice(t, &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
+		}
+	})
+}
+
+func applyTwice(t *testing.T, cmd *wire.Command) {
+	c := New(0, 1, nil)
+	churn(t, c, 3)
+	c.Apply(&wire.Entry{Commands: []*wire.Command{cmd, cmd}})
+	reloaded(t, c)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -96,8 +97,8 @@ func (t *Table) JobCounts() (all, troubled, quarantined int) {
 }
 
 // Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
-// It also reports whether there are more.
-func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses []*tampv1.JobStatus, more bool) {
+// It also reports whether there are more. The sequence unpacks their inputs, so read it off the loop.
+func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
 	jobs := func(yield func(*Job) bool) { c.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) }) }
 	switch {
 	case filter.GetFailing() && t != nil:
@@ -108,14 +109,21 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 	default:
 		jobs = slices.Values(c.allJobs())
 	}
+	var found []func() *tampv1.JobStatus
 	for j := range jobs {
 		if filter.GetBuild() != "" && filter.GetBuild() != j.build {
 			continue
 		}
-		if len(statuses) == limit {
-			return statuses, true
+		if more = len(found) == limit; more {
+			break
 		}
-		statuses = append(statuses, j.status())
+		found = append(found, j.status())
 	}
-	return statuses, false
+	return func(yield func(*tampv1.JobStatus) bool) {
+		for _, status := range found {
+			if !yield(status()) {
+				return
+			}
+		}
+	}, more
 }

@@ -247,7 +247,7 @@ func (w *world) commit(l held, rows uint64, paths ...string) {
 	for _, path := range paths {
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows}}})
 	}
-	w.apply(&wire.Command{Op: &wire.Command_Commit{Commit: req}})
+	w.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
 }
 
 func (w *world) ingest(table string, files int) (paths []string) {

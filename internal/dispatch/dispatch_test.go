@@ -48,7 +48,7 @@ func (r *rig) commit(lease *wire.Outcome, window int64, sizes ...uint64) {
 		path := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size}}})
 	}
-	r.apply(&wire.Command{Op: &wire.Command_Commit{Commit: req}})
+	r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
 }
 
 func beginIngest(table string) *wire.Command {
@@ -188,7 +188,8 @@ func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
 		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
 	}
 	jobs := r.drain()
-	left, _ := r.catalog.Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
+	statuses, _ := r.catalog.Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
+	left := slices.Collect(statuses)
 	if jobs != 1 || len(left) != 1 || left[0].GetBadPath() != bad || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
 		t.Fatalf("%d jobs ran, and left %v", jobs, left)
 	}
@@ -227,7 +228,8 @@ func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 			}
 		}
 	}
-	left, _ := r.catalog.Jobs(nil, nil, 10)
+	statuses, _ := r.catalog.Jobs(nil, nil, 10)
+	left := slices.Collect(statuses)
 	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs("t") != 4 {
 		t.Fatalf("%d failures left %d runs and %v", failures, r.runs("t"), left)
 	}

@@ -21,7 +21,11 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 	cmd := &wire.Command{}
 	switch req := call.GetRequest().(type) {
 	case *tampv1.Call_Commit:
-		cmd.Op = &wire.Command_Commit{Commit: req.Commit}
+		if err := catalog.CheckCommit(req.Commit); err != nil {
+			return Call{}, badRequest(err)
+		}
+		cmd.Op = &wire.Command_Result{Result: catalog.ResultOf(req.Commit)}
+		return Call{call.GetId(), shardOf(cmd, shards), cmd}, nil
 	case *tampv1.Call_Poll:
 		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: req.Poll}}
 	case *tampv1.Call_Renew:
@@ -38,24 +42,28 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 	return Route(call.GetId(), cmd, shards)
 }
 
-// Route checks a command and finds its shard. One that names no token or table gets shard 0.
+// Route checks a command and finds its shard.
 func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) {
 	if err := catalog.Check(cmd); err != nil {
-		return Call{}, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: err.Error()}
+		return Call{}, badRequest(err)
 	}
-	if req := cmd.GetCommit(); req != nil {
-		cmd = &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
-	}
-	call := Call{ID: id, Command: cmd}
+	return Call{id, shardOf(cmd, shards), cmd}, nil
+}
+
+func badRequest(err error) *tampv1.Refusal {
+	return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: err.Error()}
+}
+
+// shardOf gives shard 0 to a command that names no token or table.
+func shardOf(cmd *wire.Command, shards uint32) uint32 {
 	if token := cmd.Token(); token != nil {
 		// Any shard can say of a token that is not its own that it was never issued.
-		call.Shard = token.GetShard() % shards
-	} else if name := cmd.TableName(); name != "" {
-		call.Shard = catalog.ShardOf(name, shards)
-	} else {
-		call.Shard = catalog.ShardOfTableID(cmd.TableID()) % shards
+		return token.GetShard() % shards
 	}
-	return call, nil
+	if name := cmd.TableName(); name != "" {
+		return catalog.ShardOf(name, shards)
+	}
+	return catalog.ShardOfTableID(cmd.TableID()) % shards
 }
 
 // AnswerOf turns an outcome into the client's answer, and takes the outcome over.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -82,7 +83,7 @@ func (l *lone) await(t *testing.T, id uint64, syncTime time.Duration) *wire.Outc
 }
 
 func commitOf(token *tampv1.Token) *wire.Command {
-	return &wire.Command{Op: &wire.Command_Commit{Commit: &tampv1.CommitRequest{Token: token}}}
+	return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(&tampv1.CommitRequest{Token: token})}}
 }
 
 // Renewals that took turns with results fell so far behind a slow disk that held leases ran out.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -95,7 +96,8 @@ func (w *world) pausedByOverride() *tampv1.TableSpec {
 func (o *operator) cancel(spec *tampv1.TableSpec) {
 	request := &tampv1.CancelJobRequest{Table: spec.GetName()}
 	if c := o.peek(spec); c != nil {
-		if jobs, _ := c.Jobs(c.Table(spec.GetName()), nil, 10); len(jobs) > 0 {
+		statuses, _ := c.Jobs(c.Table(spec.GetName()), nil, 10)
+		if jobs := slices.Collect(statuses); len(jobs) > 0 {
 			request.Job = pick(o.world, jobs...).GetJob().GetId()
 		}
 	}

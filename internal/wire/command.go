@@ -7,8 +7,6 @@ func (x *Command) Token() *tampv1.Token {
 	switch op := x.GetOp().(type) {
 	case *Command_Result:
 		return op.Result.GetToken()
-	case *Command_Commit:
-		return op.Commit.GetToken()
 	case *Command_Renew:
 		return op.Renew.GetToken()
 	case *Command_Release:

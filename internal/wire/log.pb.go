@@ -82,7 +82,6 @@ type Command struct {
 	Owner uint64 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
-	//	*Command_Commit
 	//	*Command_Result
 	//	*Command_Renew
 	//	*Command_Release
@@ -152,15 +151,6 @@ func (x *Command) GetOwner() uint64 {
 func (x *Command) GetOp() isCommand_Op {
 	if x != nil {
 		return x.Op
-	}
-	return nil
-}
-
-func (x *Command) GetCommit() *v1.CommitRequest {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Commit); ok {
-			return x.Commit
-		}
 	}
 	return nil
 }
@@ -385,13 +375,8 @@ type isCommand_Op interface {
 	isCommand_Op()
 }
 
-type Command_Commit struct {
-	// From clients.
-	// Never logged: the door turns it into a result.
-	Commit *v1.CommitRequest `protobuf:"bytes,2,opt,name=commit,proto3,oneof"`
-}
-
 type Command_Result struct {
+	// From clients.
 	Result *Result `protobuf:"bytes,14,opt,name=result,proto3,oneof"`
 }
 
@@ -492,8 +477,6 @@ type Command_ReleaseUnneeded struct {
 type Command_SubmitJob struct {
 	SubmitJob *v1.SubmitJobRequest `protobuf:"bytes,33,opt,name=submit_job,json=submitJob,proto3,oneof"`
 }
-
-func (*Command_Commit) isCommand_Op() {}
 
 func (*Command_Result) isCommand_Op() {}
 
@@ -1112,10 +1095,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xab\v\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xff\n" +
+	"\n" +
 	"\aCommand\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\x04R\x05owner\x120\n" +
-	"\x06commit\x18\x02 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x12+\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
@@ -1145,7 +1128,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02op\"\x8c\x02\n" +
+	"\x02opJ\x04\b\x02\x10\x03\"\x8c\x02\n" +
 	"\x06Result\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1213,62 +1196,60 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Collected)(nil),                  // 7: tamp.wire.Collected
 	(*Reincarnate)(nil),                // 8: tamp.wire.Reincarnate
 	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
-	(*v1.CommitRequest)(nil),           // 10: tamp.v1.CommitRequest
-	(*v1.RenewRequest)(nil),            // 11: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 12: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 13: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 14: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 15: tamp.v1.DeclineRequest
-	(*BackupStep)(nil),                 // 16: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 17: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 18: tamp.v1.RevokeCredentialRequest
-	(*v1.CreateTableRequest)(nil),      // 19: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 20: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 21: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 22: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 23: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 24: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 25: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 26: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 27: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 28: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 29: tamp.v1.PollRequest
+	(*v1.RenewRequest)(nil),            // 10: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 11: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 12: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 13: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
+	(*BackupStep)(nil),                 // 15: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 16: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 17: tamp.v1.RevokeCredentialRequest
+	(*v1.CreateTableRequest)(nil),      // 18: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 19: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 20: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 23: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 24: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 25: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 26: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 27: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 28: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	10, // 1: tamp.wire.Command.commit:type_name -> tamp.v1.CommitRequest
-	2,  // 2: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	11, // 3: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	12, // 4: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	13, // 5: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	14, // 6: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	15, // 7: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	7,  // 12: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	16, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	17, // 15: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	18, // 16: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	19, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	20, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	21, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	22, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	23, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	24, // 22: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 23: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	25, // 24: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	26, // 25: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	27, // 26: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	28, // 27: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	29, // 28: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
+	10, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	11, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	12, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	13, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	14, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	3,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	4,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	5,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	6,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	7,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	8,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	15, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	16, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	17, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	18, // 16: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	19, // 17: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	20, // 18: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	21, // 19: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	22, // 20: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	23, // 21: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 22: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	24, // 23: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	25, // 24: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	26, // 25: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	27, // 26: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	28, // 27: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1278,7 +1259,6 @@ func file_internal_wire_log_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
-		(*Command_Commit)(nil),
 		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
 		(*Command_Release)(nil),
