@@ -20,6 +20,7 @@ const (
 var nodeFaults = []fault{
 	{kind: "kill", effect: failover, inject: victim.kill},
 	{kind: "pause", effect: failover, inject: victim.pause},
+	{kind: "freeze", effect: failover, inject: victim.freeze},
 	{kind: "reboot", effect: failover, inject: victim.reboot},
 	{kind: "isolate", effect: failover, inject: cutPeers(true, true)},
 	{kind: "cut-outgoing", effect: failover, inject: cutPeers(true, false)},
@@ -66,7 +67,18 @@ func cutPeers(outgoing, incoming bool) injection {
 	})
 }
 
-// onEveryNode freezes all the nodes first, so that none sees another fail.
+// freeze pauses a node, and wakes it to fresh reads before it can hear its peers. After a plain pause
+// a leader learns of its successor at once, and the reads that wait for it are older than the successor.
+func (v victim) freeze() (func() error, error) {
+	v.process.Pause()
+	heal, err := cutPeers(true, true)(v)
+	return func() error {
+		v.process.Resume()
+		return errors.Join(v.peekThrough(v.ctx, v.cluster.addresses[v.node]), heal())
+	}, err
+}
+
+// onEveryNode pauses all the nodes first, so that none sees another fail.
 func onEveryNode(inject injection) injection {
 	return func(v victim) (func() error, error) {
 		for _, p := range v.cluster.Nodes {

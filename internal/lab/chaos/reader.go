@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,8 +69,26 @@ func (r reader) pickCell() *tampv1.ListFilesRequest {
 	return &tampv1.ListFilesRequest{Table: r.plan.tableName(r.pickTable()), Partition: &partition, MinWindow: &window, MaxWindow: &window}
 }
 
-func (r reader) peek(ctx context.Context) {
-	name, sent := r.plan.tableName(r.pickTable()), r.history.now()
+// peekThrough asks one node for every table, for about as long as a cut-off leader takes to resign.
+func (r *run) peekThrough(ctx context.Context, address string) error {
+	c, err := r.history.connect([]string{address})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 400*time.Millisecond)
+	defer cancel()
+	var group sync.WaitGroup
+	for table := range r.plan.Tables {
+		group.Go(func() { reader{run: r, client: c}.peekAt(ctx, table) })
+	}
+	group.Wait()
+	return c.Close()
+}
+
+func (r reader) peek(ctx context.Context) { r.peekAt(ctx, r.pickTable()) }
+
+func (r reader) peekAt(ctx context.Context, number int) {
+	name, sent := r.plan.tableName(number), r.history.now()
 	table, err := r.client.GetTable(ctx, name)
 	if err == nil || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 		get := &check.Read_Get{Get: &tampv1.GetTableRequest{Table: name}}
