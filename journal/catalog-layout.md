@@ -16,7 +16,7 @@ files, and a cell may hold a single run, so nothing may be paid for each cell ei
 **Choice.** Pages: immutable strings of up to 2 KiB in `tidwall/btree`, keyed by their last run.
 
 - A path is not stored. It is made from the token and a short name.
-- A reservation is one span in a second, small tree.
+- A reservation was one span in a second, small tree. It is now bits in a bitmap: see [following the bottleneck](following-the-bottleneck.md).
 - A page is its own snapshot form, so saving and loading decode nothing.
 - A grant carries its inputs packed. The client's own stream expands them, off the step loop.
 - Trees are copied when a reader asks, not after each batch. The design had them published before the
