@@ -146,12 +146,7 @@ func (s *session) woke() {
 	}
 }
 
-func (s *session) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *session) signal() { signal(s.wake) }
 
 // cancel gives a call up. It returns false if it is too late: the answer is being delivered.
 // If a poll has to be declined, declined runs when that is answered; otherwise it runs at once.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -98,6 +99,26 @@ func TestHopsSlowDownWhileNoNodeHasALeader(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if c.Door() != "node2" {
 			t.Fatalf("the door is %q, want the one that has a leader", c.Door())
+		}
+	})
+}
+
+func TestASlowClusterThatAnswersIsNotSentCopies(t *testing.T) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		door := ""
+		for range 4 {
+			commit := startCommit(timeout(t, time.Minute), c)
+			frame := cluster.Expect("commit")
+			for _, n := range cluster.Nodes {
+				n.Elsewhere.Store(true)
+				n.State.Store(&tampv1.NodeStatus{})
+			}
+			door = cmp.Or(door, c.Door())
+			time.Sleep(800 * time.Millisecond)
+			frame.Answer(&tampv1.Answer{Verdict: &tampv1.Verdict{Kind: committed}})
+			if must(t, commit); c.Door() != door {
+				t.Fatalf("moved from %s to %q, though no node was better", door, c.Door())
+			}
 		}
 	})
 }

@@ -27,8 +27,10 @@ const (
 	maxSilenceLimit = 64 * time.Second
 	// After this long without a gap, the limit is back at its start.
 	calmSpell = 10 * time.Second
-	// maxLinger is the longest stay on a node that says "elsewhere", when they all do.
+	// When every node says "elsewhere", a stream stays this long after its last answer, and maxStay in all.
+	// A move gives the leader a copy of every call, and loses the answers that were on their way.
 	maxLinger = time.Second
+	maxStay   = 5 * time.Second
 )
 
 var (
@@ -44,11 +46,13 @@ type stream struct {
 	nonce   uint64
 	end     context.CancelCauseFunc
 	ping    chan struct{}
-	// stay is set while "elsewhere" is no reason to leave.
-	stay      atomic.Bool
-	heard     atomic.Bool // Since the last tick.
-	reached   atomic.Bool // Ever.
-	elsewhere atomic.Bool // In the last response.
+	// lastResort is set once every node has been tried. Until then, one that starts with "elsewhere" gets no calls.
+	lastResort bool
+	doubt      chan struct{} // The node has said "elsewhere".
+	heard      atomic.Bool   // Since the last tick.
+	served     atomic.Bool   // With an answer, since the last tick.
+	reached    atomic.Bool   // Ever.
+	elsewhere  atomic.Bool   // In the last response.
 }
 
 // A route is what one stream teaches the next.
@@ -85,9 +89,9 @@ func (s *session) run() {
 func (s *session) visit(n *node, r *route) error {
 	c := s.client
 	ctx, end := context.WithCancelCause(c.ctx)
-	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1)}
+	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1), doubt: make(chan struct{}, 1)}
 	linger := c.roundPause(r.failures, maxLinger)
-	st.stay.Store(linger > 0 || len(c.nodes) == 1)
+	st.lastResort = linger > 0 || len(c.nodes) == 1
 
 	var pumps sync.WaitGroup
 	pumps.Go(func() {
@@ -99,7 +103,8 @@ func (s *session) visit(n *node, r *route) error {
 		pumps.Go(func() { st.send(ctx, rpc) })
 		end(st.receive(rpc))
 	})
-	st.watch(ctx, r, linger)
+	pumps.Go(func() { st.scout(ctx, linger) })
+	st.watch(ctx, r)
 	pumps.Wait()
 	err := context.Cause(ctx)
 	s.detach(st, n.trouble(err))
@@ -111,10 +116,10 @@ func (n *node) trouble(err error) error {
 }
 
 // watch keeps the stream's time until it ends.
-func (st *stream) watch(ctx context.Context, r *route, linger time.Duration) {
+func (st *stream) watch(ctx context.Context, r *route) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	var age, silent, calm time.Duration
+	var age, silent, calm, doubted, unserved time.Duration
 	for {
 		select {
 		case <-ctx.Done():
@@ -126,13 +131,15 @@ func (st *stream) watch(ctx context.Context, r *route, linger time.Duration) {
 			silent = 0
 		}
 		if age%pingInterval == 0 {
-			select {
-			case st.ping <- struct{}{}:
-			default:
-			}
+			signal(st.ping)
 		}
-		if age >= linger && len(st.session.client.nodes) > 1 {
-			st.stay.Store(false)
+		if doubted, unserved = doubted+tick, unserved+tick; st.served.Swap(false) {
+			unserved = 0
+		}
+		if !st.elsewhere.Load() || len(st.session.client.nodes) == 1 {
+			doubted, unserved = 0, 0
+		} else if unserved >= maxLinger || doubted >= maxStay {
+			st.end(errElsewhere)
 		}
 		if st.reached.Load() && silent < 2*pingInterval {
 			st.session.age(st)
@@ -148,6 +155,43 @@ func (st *stream) watch(ctx context.Context, r *route, linger time.Duration) {
 		if r.givesUp(st.reached.Load(), age, silent) {
 			st.end(errSilent)
 		}
+	}
+}
+
+// scout ends the stream once its node says "elsewhere" and another is ready. If the leader is only slow,
+// no node is ready, and moving would slow it further.
+func (st *stream) scout(ctx context.Context, linger time.Duration) {
+	sleep(ctx, linger) // Nodes that are ready only when asked must not make the client spin.
+	select {
+	case <-ctx.Done():
+		return
+	case <-st.doubt:
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, n := range st.session.client.nodes {
+		if n == st.node {
+			continue
+		}
+		// Each is asked apart, so that a silent one holds up no other.
+		asking.Go(func() {
+			for pause := tick; ctx.Err() == nil; sleep(ctx, pause) {
+				if !st.elsewhere.Load() {
+					pause = tick
+				} else if state, _ := n.Status(ctx, &tampv1.StatusRequest{}); state.GetReady() && st.elsewhere.Load() {
+					st.end(errElsewhere)
+				} else {
+					pause = min(pause+tick, pingInterval)
+				}
+			}
+		})
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
@@ -206,6 +250,9 @@ func (st *stream) receive(rpc sessionRPC) error {
 			return err
 		}
 		st.heard.Store(true)
+		if len(response.GetAnswers()) > 0 {
+			st.served.Store(true)
+		}
 		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])
 		s.waking.Add(1)
 		for _, a := range arrivals {
@@ -218,7 +265,7 @@ func (st *stream) receive(rpc sessionRPC) error {
 		clear(arrivals)
 
 		elsewhere := response.GetElsewhere()
-		if elsewhere && !st.stay.Load() {
+		if elsewhere && !st.reached.Load() && !st.lastResort {
 			return errElsewhere
 		}
 		first := !st.reached.Swap(true)
@@ -229,6 +276,7 @@ func (st *stream) receive(rpc sessionRPC) error {
 			var trouble error
 			if elsewhere {
 				trouble = st.node.trouble(errElsewhere)
+				signal(st.doubt)
 			}
 			s.setTrouble(trouble)
 		}
