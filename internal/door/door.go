@@ -61,6 +61,9 @@ type Session struct {
 	link      *link
 	linkUntil time.Duration
 	worker    *worker // Of the latest poll.
+	// It leaves this many of the jobs on offer to others, until then.
+	spared     int
+	spareUntil time.Duration
 }
 
 // New returns a door. Its boot number must be random and not 0.
@@ -112,6 +115,9 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		case call.Command.GetDecline() != nil:
 			d.decline(s, call)
 		default:
+			if release := call.Command.GetRelease(); release != nil {
+				s.spareRetry(now, release.GetCause())
+			}
 			d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: now})
 		}
 	}

@@ -86,8 +86,8 @@ func (r *rig) expect(n int) []sent {
 	return got
 }
 
-func granted(to sent, counter uint64) *wire.Outcome {
-	return &wire.Outcome{Id: to.id, Lease: &tampv1.Lease{Token: &tampv1.Token{Shard: to.shard, Counter: counter}, Job: &tampv1.Job{}}}
+func granted(to sent) *wire.Outcome {
+	return &wire.Outcome{Id: to.id, Lease: &tampv1.Lease{Token: &tampv1.Token{Shard: to.shard, Counter: 9}, Job: &tampv1.Job{}}}
 }
 
 func TestOneJobWakesOneLiveWaiterOfItsFormat(t *testing.T) {
@@ -98,7 +98,7 @@ func TestOneJobWakesOneLiveWaiterOfItsFormat(t *testing.T) {
 	r.call(r.open(3), poll(1, "other"))
 	r.report(0, 1, 1)
 	claim := r.expect(1)[0]
-	r.report(0, 1, 5, granted(claim, 9))
+	r.report(0, 1, 5, granted(claim))
 	if r.expect(1); len(r.answers) != 1 || len(r.answers[2]) != 1 {
 		t.Fatal(r.answers)
 	}
@@ -142,7 +142,7 @@ func TestAGrantForAClosedSessionIsReleased(t *testing.T) {
 	r.call(s, poll(1, "f"))
 	r.report(0, 1, 1)
 	r.Close(s)
-	r.report(0, 1, 0, granted(r.expect(1)[0], 9))
+	r.report(0, 1, 0, granted(r.expect(1)[0]))
 	if release := r.expect(1)[0].command.GetRelease(); release.GetToken().GetCounter() != 9 || r.Waiting() != 0 {
 		t.Fatal(release, r.Waiting())
 	}
@@ -156,8 +156,8 @@ func TestASilentShardGivesItsWaiterBackAndItsLateGrantIsReleased(t *testing.T) {
 	r.wait(silentAfter + sweepEvery)
 	r.sent = nil
 	r.report(1, 1, 1)
-	r.report(1, 1, 0, granted(r.expect(1)[0], 9))
-	r.report(0, 1, 0, granted(stuck, 9))
+	r.report(1, 1, 0, granted(r.expect(1)[0]))
+	r.report(0, 1, 0, granted(stuck))
 	if release := r.expect(1)[0]; release.shard != 0 || release.command.GetRelease() == nil || len(r.answers[1]) != 1 {
 		t.Fatal(release, r.answers)
 	}
@@ -171,8 +171,8 @@ func TestAResentClaimMayStillBeGrantedAfterItsRefusal(t *testing.T) {
 	claim, none := r.expect(2)[0], catalog.NoJob()
 	none.Id = claim.id
 	r.report(0, 2, 0, none)
-	r.report(0, 2, 0, granted(claim, 9))
-	r.report(0, 2, 0, granted(claim, 9))
+	r.report(0, 2, 0, granted(claim))
+	r.report(0, 2, 0, granted(claim))
 	if r.expect(0); len(r.answers[1]) != 1 || r.answers[1][0].GetLease() == nil {
 		t.Fatal(r.answers)
 	}
@@ -189,5 +189,27 @@ func TestADoorWithoutALeaderEndsPollsOnTimeAndSendsClientsElsewhere(t *testing.T
 	r.wait(5*time.Second + sweepEvery)
 	if !r.elsewhere || len(r.answers[1]) != 1 || r.Waiting() != 0 {
 		t.Fatal(r.elsewhere, r.answers)
+	}
+}
+
+func TestARetryGoesToAnotherWorkerIfOneIsIdle(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		r, want := newRig(t, 1), uint64(1)
+		if !alone {
+			want = 2
+			r.call(r.open(2), poll(1, "f"))
+		}
+		r.report(0, 1, 0)
+		failed := &tampv1.ReleaseRequest{Token: &tampv1.Token{Counter: 9}, Cause: tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT}
+		r.call(r.open(1), &tampv1.Call{Id: 1, Request: &tampv1.Call_Release{Release: failed}}, poll(2, "f"))
+		r.report(0, 1, 1, &wire.Outcome{Id: r.expect(1)[0].id})
+		if alone {
+			r.expect(0)
+			r.wait(spareFor)
+			r.report(0, 1, 1)
+		}
+		if got := r.expect(1)[0].command.GetClaim().GetSession(); got != want {
+			t.Errorf("session %d claims the retry, want %d", got, want)
+		}
 	}
 }

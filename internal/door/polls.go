@@ -15,6 +15,8 @@ const (
 	// Clients speak every 250 ms. A job given to a paused one would be stuck until its lease ends.
 	aliveFor  = 600 * time.Millisecond
 	shardTurn = 50 * time.Millisecond
+	// Long enough for a failure to be logged, and for every door to hear of the retry.
+	spareFor = 200 * time.Millisecond
 )
 
 // A waiter is a parked poll: a list entry, with no thread and no timer.
@@ -79,6 +81,17 @@ func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 	}
 }
 
+// spareRetry has a session that failed a job leave one on offer for a moment. It was heard last, so it would
+// otherwise get the retry too, though the fault may be its own, and it takes two workers to blame a file.
+func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
+	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT {
+		if now >= s.spareUntil {
+			s.spared, s.spareUntil = 0, now+spareFor
+		}
+		s.spared++
+	}
+}
+
 // claim asks for no more jobs than are on offer, for the slots most lately known to be alive.
 func (d *Door) claim() {
 	hasRoom := func(l *link) bool {
@@ -124,12 +137,15 @@ func (l *link) claimFor(w *waiter) {
 // moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
 // go out in one message. Longer jobs see a new shard at each poll.
 func (d *Door) linkWithWork(s *Session, formats []string) *link {
-	if s.link != nil && d.now < s.linkUntil && s.link.hasWork(d.now, formats) {
+	if d.now >= s.spareUntil {
+		s.spared = 0
+	}
+	if s.link != nil && d.now < s.linkUntil && s.link.hasWork(d.now, formats, s.spared) {
 		return s.link
 	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
-		if l := d.links[d.nextLink]; l.hasWork(d.now, formats) {
+		if l := d.links[d.nextLink]; l.hasWork(d.now, formats, s.spared) {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l
 		}
@@ -137,9 +153,9 @@ func (d *Door) linkWithWork(s *Session, formats []string) *link {
 	return nil
 }
 
-func (l *link) hasWork(now time.Duration, formats []string) bool {
+func (l *link) hasWork(now time.Duration, formats []string, spared int) bool {
 	return !l.silent(now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool {
-		return int(o.GetJobs()) > l.claims && slices.Contains(formats, o.GetFormat())
+		return int(o.GetJobs()) > l.claims+spared && slices.Contains(formats, o.GetFormat())
 	})
 }
 
