@@ -7,11 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
-	// maxCallBytes keeps a frame under the 4 MiB at which a node would end the stream, and every call on it.
+	// maxCallBytes keeps a frame well under the size at which a node would end the stream, and every call on it.
 	maxCallBytes = 3 << 20
 	// A frame takes no more calls once it has this much.
 	frameBytes = 512 << 10
@@ -200,7 +201,7 @@ func (s *session) take(st *stream) (frame []sending) {
 			continue
 		}
 		size := c.request.SizeVT()
-		if size > maxCallBytes {
+		if size > maxCallBytes || size > frameBytes && partsOf(c.request.GetCommit()) > codec.MaxParts/4 {
 			c.over = true
 			oversized = append(oversized, c)
 			continue
@@ -470,4 +471,11 @@ func ignore(*tampv1.Answer) {}
 func declineCall(session uint64, polls []uint64, answered func(*tampv1.Answer)) *call {
 	decline := &tampv1.DeclineRequest{Session: session, Polls: polls}
 	return &call{request: &tampv1.Call{Request: &tampv1.Call_Decline{Decline: decline}}, answered: answered, patient: true}
+}
+
+func partsOf(commit *tampv1.CommitRequest) (parts int) {
+	for _, run := range commit.GetRuns() {
+		parts += 1 + len(run.GetFiles())
+	}
+	return parts
 }

@@ -3,8 +3,10 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/quarrystone/tamp/internal/codec"
 	routes "github.com/quarrystone/tamp/internal/gateway/routes"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,9 +34,9 @@ func init() { runtime.NewServeMux(runtime.SetQueryParameterParser(&strictQuery{}
 func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 	mux := runtime.NewServeMux(
 		// The default marshaler drops unknown fields, so a mistyped setting would pass unnoticed.
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
 			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true},
-		}),
+		}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithErrorHandler(writeError),
@@ -43,6 +46,23 @@ func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 	)
 	err := routes.RegisterTampHandlerClient(context.Background(), mux, tampv1.NewTampClient(conn))
 	return http.MaxBytesHandler(mux, maxBodyBytes), err
+}
+
+// boundedJSON refuses a body of too many parts before it decodes it.
+type boundedJSON struct{ runtime.JSONPb }
+
+func (j *boundedJSON) NewDecoder(r io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(v any) error {
+		body, err := io.ReadAll(r)
+		if err != nil {
+			return err
+		}
+		// This overcounts, but a commit of 10,000 files has about a quarter as many.
+		if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > codec.MaxParts {
+			return fmt.Errorf("the body has over %d fields and items; send them in several requests", codec.MaxParts)
+		}
+		return j.JSONPb.NewDecoder(bytes.NewReader(body)).Decode(v)
+	})
 }
 
 func noHeader(string) (string, bool) { return "", false }

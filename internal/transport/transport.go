@@ -92,7 +92,7 @@ func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 // ServerOptions are what a gRPC server needs to serve peers well.
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec.Codec{}),
+		grpc.ForceServerCodecV2(codec.Server{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),

@@ -1,0 +1,61 @@
+package codec
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// MaxParts is the most fields of any depth that are messages or repeated strings in one request. An empty one
+// is two bytes on the wire and over a hundred once decoded, so a limit on bytes alone does not bound memory.
+const MaxParts = 1 << 19
+
+// Server is Codec, but refuses a client's request of more than MaxParts before it decodes it.
+type Server struct{ Codec }
+
+// Unmarshal implements encoding.CodecV2.
+func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
+	if m, ok := v.(proto.Message); ok && data.Len() > 2*MaxParts {
+		// Members are trusted, and their messages are in another package.
+		if of := m.ProtoReflect().Descriptor(); of.ParentFile().Package() == "tamp.v1" {
+			buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+			defer buf.Free()
+			if parts, ok := countParts(buf.ReadOnlyData(), of); !ok {
+				return fmt.Errorf("the request is not a valid %s", of.Name())
+			} else if parts > MaxParts {
+				return fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
+			}
+		}
+	}
+	return s.Codec.Unmarshal(data, v)
+}
+
+// countParts reports false for bytes that it cannot read, of which the generated decoder might make more.
+// No request contains its own type, so the schema bounds the depth.
+func countParts(b []byte, of protoreflect.MessageDescriptor) (parts int, ok bool) {
+	for len(b) > 0 {
+		number, kind, size := protowire.ConsumeField(b)
+		if size < 0 || number > protowire.MaxValidNumber {
+			return 0, false
+		}
+		if field := of.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
+			if field.IsList() || field.Message() != nil {
+				parts++
+			}
+			if field.Message() != nil {
+				_, _, tag := protowire.ConsumeTag(b)
+				body, _ := protowire.ConsumeBytes(b[tag:])
+				inner, ok := countParts(body, field.Message())
+				if !ok {
+					return 0, false
+				}
+				parts += inner
+			}
+		}
+		b = b[size:]
+	}
+	return parts, true
+}
