@@ -57,7 +57,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Status_FullMethodName:           everyone | inOutage,
 	tampv1.Tamp_Overview_FullMethodName:         readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:      admins,
-	tampv1.Tamp_AlterTable_FullMethodName:       admins,
+	tampv1.Tamp_AlterTable_FullMethodName:       writers, // The handler lets them only declare columns.
 	tampv1.Tamp_DropTable_FullMethodName:        admins,
 	tampv1.Tamp_SubmitJob_FullMethodName:        writers,
 	tampv1.Tamp_ListUnneeded_FullMethodName:     readers,
@@ -126,6 +126,9 @@ func (c *Caller) Refusal(call *tampv1.Call) *tampv1.Refusal {
 	}
 	return c.refusal(ruleOfCall(call))
 }
+
+// RefusalUnlessAdmin is for a handler whose requests differ in what they need.
+func (c *Caller) RefusalUnlessAdmin() *tampv1.Refusal { return c.refusal(admins) }
 
 func (c *Caller) refusal(r rule) *tampv1.Refusal {
 	if r.admits(c.Role) {

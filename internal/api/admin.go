@@ -30,6 +30,9 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	if err := s.mayAlter(ctx, req); err != nil {
+		return nil, err
+	}
 	if err := retention.CheckCutoff(req.Retention, time.Now()); err != nil {
 		return nil, badRequest(err)
 	}

@@ -161,3 +161,34 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 		t.Errorf("from another origin: %d", code)
 	}
 }
+
+func TestAWriterMayOnlyAddColumns(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	const first = `{"sort_by":["k"],"columns":{"k":"INT64 NOT NULL"}}`
+	for name, format := range map[string]string{"rows": "parquet", "other": "f"} {
+		_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: name, Format: format, FormatOptions: `{"sort_by":["k"]}`})
+		check(t, err)
+	}
+	type request = tampv1.AlterTableRequest
+	for _, step := range []struct {
+		who     string
+		request *request
+		allowed bool
+	}{
+		{"reader", &request{Table: "rows", FormatOptions: first}, false},
+		{"writer", &request{Table: "other", FormatOptions: first}, false},
+		{"writer", &request{Table: "rows", FormatOptions: first, Drop: &tampv1.Cells{}}, false},
+		{"writer", &request{Table: "rows", FormatOptions: first}, true},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["v"],"columns":{"k":"INT64 NOT NULL"}}`}, false},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT32 NOT NULL"}}`}, false},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["k"],"columns":{"v":"INT64"}}`}, false},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64 NOT NULL"},"Columns":{"k":"INT32"}}`}, false},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64 NOT NULL","v":"INT64 NOT NULL"}}`}, false},
+		{"writer", &request{Table: "rows", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64 NOT NULL","v":"INT64"}}`}, true},
+	} {
+		_, err := s.client(step.who, s.addresses...).AlterTable(t.Context(), step.request)
+		if step.allowed != (err == nil) || err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+			t.Errorf("%v as %s gives %v", step.request, step.who, err)
+		}
+	}
+}

@@ -114,10 +114,6 @@ class Client:
                 self._nodes.call("PATCH", _path(table), change | {"format_options": _options_text(sort_by, wider)})
                 return
             except RefusedError as refusal:
-                if refusal.code == "DENIED":
-                    new = [name for name in wider if name not in declared]
-                    reason = f"columns {new} are new, and {refusal}. Have an admin call create_table with them"
-                    raise RefusedError(refusal.code, reason) from None
                 if refusal.code != "CONFLICT":
                     raise
 

@@ -168,9 +168,6 @@ def test_roles_and_certificates(client: tamp.Client, command: Command, events: s
     wider = ROWS.append_column("new", ROWS["k"])
     with tamp.Client(credential=tmp_path / "writer") as writer, tamp.Client(credential=tmp_path / "reader") as reader:
         writer.append(events, ROWS)
-        with pytest.raises(tamp.RefusedError, match="Have an admin"):
-            writer.append(events, wider)
-        client.create_table(events, wider.schema, sort_by=["k"])
         writer.append(events, wider)
         with pytest.raises(tamp.RefusedError, match="needs writer"):
             reader.append(events, ROWS)
