@@ -1,6 +1,9 @@
 package catalog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"runtime"
+)
 
 // Runs and garbage are kept as packed records in strings. They hold no pointers for Go's collector
 // to follow, they are immutable, so that readers share them, and they are their own snapshot form.
@@ -70,7 +73,7 @@ func (r *reader) skip(prefix []byte) bool {
 	if len(r.s)-r.at < len(prefix) {
 		return false
 	}
-	for i := len(prefix) - 1; i >= 0; i-- {
+	for i := len(prefix) - 1; i >= 0; i-- { //nolint:modernize // With slices.Backward, skip is too large to inline.
 		if r.s[r.at+i] != prefix[i] {
 			return false
 		}
@@ -83,12 +86,13 @@ func (r *reader) skip(prefix []byte) bool {
 // once for each, since each one's length says where the next starts.
 //
 //go:noinline
-func prefetch(s string) (sum byte) {
+func prefetch(s string) {
 	const cacheLineBytes = 64
+	var sum byte
 	for i := 0; i < len(s); i += cacheLineBytes {
 		sum += s[i]
 	}
-	return sum
+	runtime.KeepAlive(sum) // Or the compiler would drop the loads.
 }
 
 // frame puts the length of b[start:] before it.

@@ -101,7 +101,7 @@ func (r *rig) fail(job *wire.Outcome, cause tampv1.ReleaseCause, badPath string)
 	r.apply(&wire.Command{Op: &wire.Command_Release{Release: req}})
 }
 
-func (r *rig) runs(table string) uint64 { return r.catalog.Table(table).Info().GetRuns() }
+func (r *rig) runs() uint64 { return r.catalog.Table("t").Info().GetRuns() }
 
 func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
 
@@ -118,8 +118,8 @@ func TestOneCellRunsManyJobsAtOnceAndTiersThem(t *testing.T) {
 	for _, g := range grants {
 		r.merge(r.grant(g))
 	}
-	if jobs := r.drain(); jobs < 10 || r.runs("t") > 10 || r.rewritten > 3000 {
-		t.Fatalf("%d more jobs left %d runs and wrote %d bytes", jobs, r.runs("t"), r.rewritten)
+	if jobs := r.drain(); jobs < 10 || r.runs() > 10 || r.rewritten > 3000 {
+		t.Fatalf("%d more jobs left %d runs and wrote %d bytes", jobs, r.runs(), r.rewritten)
 	}
 }
 
@@ -146,7 +146,7 @@ func TestAQuietCellMergesOnceItHasRested(t *testing.T) {
 	r.SetTime(1800 * time.Millisecond)
 	early += r.drain()
 	r.SetTime(1900 * time.Millisecond)
-	if late := r.drain(); early != 0 || late != 1 || r.runs("t") != 1 {
+	if late := r.drain(); early != 0 || late != 1 || r.runs() != 1 {
 		t.Fatalf("%d jobs ran early and %d on time", early, late)
 	}
 }
@@ -230,8 +230,8 @@ func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 	}
 	statuses, _ := r.catalog.Jobs(nil, nil, 10)
 	left := slices.Collect(statuses)
-	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs("t") != 4 {
-		t.Fatalf("%d failures left %d runs and %v", failures, r.runs("t"), left)
+	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs() != 4 {
+		t.Fatalf("%d failures left %d runs and %v", failures, r.runs(), left)
 	}
 }
 
@@ -311,7 +311,7 @@ func TestASkewedTrickleIsRewrittenOnlyLogarithmicallyOften(t *testing.T) {
 			ingested += size
 			r.ingest("t", 0, size)
 			r.drain()
-			most = max(most, r.runs("t"))
+			most = max(most, r.runs())
 		}
 		t.Logf("fan-in %d: %.1f rewrites, at most %d runs", fanIn, float64(r.rewritten)/float64(ingested), most)
 		// The logarithm of 10,000, to the base by which similar sizes grow, with room for the skew.

@@ -28,8 +28,8 @@ func TestAForcedMergeEndsAtOneRunAndOutlivesItsLeader(t *testing.T) {
 	r.merge(r.start())
 	r.Dispatcher = New(r.catalog)
 	r.Lead()
-	if r.drain(); r.runs("t") != 8+1 {
-		t.Fatalf("%d runs are left", r.runs("t"))
+	if r.drain(); r.runs() != 8+1 {
+		t.Fatalf("%d runs are left", r.runs())
 	}
 	r.ingest("t", 1, 1)
 	if jobs := r.drain(); jobs != 0 {
@@ -43,8 +43,8 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 		r.ingest("t", 0, 1, 1, 1, 1)
 		path := fmt.Sprint("tamp/00000001/64/1-", removed)
 		r.alterNow(&tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: path, Force: true}})
-		if r.drain(); r.runs("t") != 1 {
-			t.Errorf("without run %d, %d runs are left", removed, r.runs("t"))
+		if r.drain(); r.runs() != 1 {
+			t.Errorf("without run %d, %d runs are left", removed, r.runs())
 		}
 	}
 }

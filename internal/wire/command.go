@@ -1,3 +1,4 @@
+// Package wire holds the messages that only members see: log entries, snapshots, backups and what peers send.
 package wire
 
 import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
