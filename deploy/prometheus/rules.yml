@@ -65,6 +65,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} holds files whose replacements may be lost.", runbook: "runbook.md#garbage-is-held"}
 
+      - alert: TampRetentionHasStalled
+        expr: max by (job, shard) (tamp_stalled_retentions) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Nothing expires in some tables of shard {{ $labels.shard }}.", runbook: "runbook.md#retention-has-stalled"}
+
       - alert: TampBackupIsOverdue
         expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800
         for: 5m

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -86,6 +87,9 @@ func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesReq
 	w := listingWriter{send: send, limit: s.longListings, part: &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}}
 	if update.Cursor != (catalog.Cursor{}) {
 		w.part.Cursor = update.Cursor.String()
+	}
+	if filter.Sequences {
+		w.part.Sequences = slices.Collect(update.Sequences)
 	}
 	if update.ChangesOnly {
 		update.Changes(filter, w.addSpan, w.addRun)

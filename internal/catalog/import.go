@@ -32,6 +32,11 @@ func checkImport(req *tampv1.ImportRequest) error {
 	if req.GetId() == 0 && !req.GetDryRun() {
 		return errors.New("the import lacks the table's id")
 	}
+	for _, s := range req.GetSequences() {
+		if err := CheckSequence(s); err != nil {
+			return err
+		}
+	}
 	paths := map[string]bool{}
 	for _, run := range req.GetRuns() {
 		if err := CheckImportedRun(run); err != nil {
@@ -92,6 +97,9 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	case t == nil || t.table != req.GetId():
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
+		if refusal := t.judgeSequences(req.GetSequences()); refusal != nil {
+			return refusal
+		}
 		outcome.Table = t.Info()
 	}
 	for i, run := range req.GetRuns() {
@@ -126,7 +134,7 @@ func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
 	return ledgerEntry{t.table, xxhash.Sum64String(packRuns([]*tampv1.Run{run}, 0))}
 }
 
-// importRuns neither pauses nor blocks a table unless it adds a run, so a delayed retry undoes no resume.
+// importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
 func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	outcome := c.JudgeImport(req)
 	if outcome.GetRefusal() != nil || req.GetDryRun() {
@@ -149,7 +157,8 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.revision++
 		c.tableChanged(t)
 	}
-	t.importing = req.GetMore() && (t.importing || len(fresh) > 0)
+	raised := t.raiseSequences(req.GetSequences())
+	t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised)
 	t.importedRuns += uint64(len(fresh))
 	c.addRuns(t, packRuns(fresh, 0), imported)
 	outcome.Table = t.Info()

@@ -71,14 +71,14 @@ func (c *exportCmd) names(ctx context.Context, conn *connection) ([]string, erro
 func exportTable(ctx context.Context, conn *connection, name string, w *manifest.Writer) (*tampv1.Table, error) {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
-	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name})
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true})
 	if err != nil {
 		return nil, err
 	}
 	if listing.GetTable().GetImporting() {
 		return nil, errors.New(`its own import is unfinished: run "tamp import" again`)
 	}
-	err = w.Spec(listing.GetTable().GetSpec())
+	err = w.Table(listing.GetTable(), listing.GetSequences())
 	for _, run := range listing.GetRuns() {
 		err = w.Run(name, run)
 	}

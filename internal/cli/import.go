@@ -18,8 +18,9 @@ import (
 
 const (
 	// A batch holds a shard's loop for a few milliseconds, so other tables hardly notice an import.
-	importBatchFiles = 2000
-	importBatchBytes = 512 << 10
+	importBatchFiles     = 2000
+	importBatchBytes     = 512 << 10
+	importBatchSequences = 2000
 	// Tables at once. A table's batches go in order, and small ones share log entries.
 	parallelImports = 16
 	parallelStats   = 32
@@ -45,8 +46,9 @@ Nothing changes unless the whole manifest is sound. If an import is interrupted,
 // An importing is one table's part of an import.
 type importing struct {
 	*manifest.Table
-	id    uint64         // 0 if the table is yet to be made.
-	fresh []manifest.Run // Those that are not yet imported.
+	id      uint64         // 0 if the table is yet to be made.
+	fresh   []manifest.Run // Those that are not yet imported.
+	retains bool           // The table has a retention.
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -87,6 +89,11 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 			return fmt.Errorf("%w\nPart of the manifest may be imported. Run the same command again to go on", err)
 		}
 		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
+		for _, t := range tables {
+			if t.Retention != nil && !t.retains {
+				fmt.Fprintf(out.stdout, "Table %q had a retention of %v, which is off here. To drop what has expired since, use \"tamp table retain\".\n", t.Name, period(t.Retention.GetSeconds()))
+			}
+		}
 		if fresh > 0 {
 			fmt.Fprintln(out.stdout, `Merging is paused. Check the tables with "tamp verify", then start it with "tamp resume TABLE..." or "tamp resume --all".`)
 		}
@@ -167,11 +174,12 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || has.GetFormatOptions() != t.Spec.GetFormatOptions()):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
-	t.id = table.GetId()
+	t.id, t.retains = table.GetId(), table.GetRetention() != nil
 	return err
 }
 
 func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar) error {
+	adds := t.id == 0 || len(t.fresh) > 0
 	if t.id == 0 {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
@@ -181,28 +189,51 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 		}
 		t.id = table.GetId()
 	}
-	return t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
+	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
 		bar.add(filesIn(batch))
 		return nil
 	})
+	// An import that adds nothing must not bring back a retention that an operator has turned off.
+	if err != nil || !adds || t.retains || t.Retention == nil {
+		return err
+	}
+	return t.retain(ctx, conn)
+}
+
+// retain keeps the manifest's cutoff. The cluster refuses an old one, so an old export loses no rows unasked.
+func (t *importing) retain(ctx context.Context, conn *connection) error {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(ctx, t.Name)
+	if err != nil {
+		return err
+	}
+	_, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
+	if t.retains = err == nil; client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
+		return nil
+	}
+	return err
 }
 
 // inBatches sends at least one request, since even an empty one ends an unfinished import.
 func (t *importing) inBatches(ctx context.Context, conn *connection, left []manifest.Run, dryRun bool,
 	answered func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error,
 ) error {
-	for more := true; more; more = len(left) > 0 {
+	for sequences, more := t.Sequences, true; more; {
 		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun}
+		n := min(len(sequences), importBatchSequences)
+		request.Sequences, sequences = sequences[:n], sequences[n:]
 		files, size := 0, 0
 		for i, run := range left {
-			if files, size = files+run.Files, size+run.Size(); i > 0 && (files > importBatchFiles || size > importBatchBytes) {
+			if files, size = files+run.Files, size+run.Size(); n > 0 || i > 0 && (files > importBatchFiles || size > importBatchBytes) {
 				break
 			}
 			request.Runs = append(request.Runs, run.Decode())
 		}
 		batch := left[:len(request.Runs)]
 		left = left[len(batch):]
-		request.More = len(left) > 0
+		more = len(left)+len(sequences) > 0
+		request.More = more
 		ctx, cancel := conn.bound(ctx)
 		response, err := conn.Import(ctx, request)
 		cancel()

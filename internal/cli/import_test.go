@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/server/servertest"
 )
@@ -84,4 +85,22 @@ func TestAnInterruptedImportGoesOnWhereItStopped(t *testing.T) {
 	r.expect("Imported 4,000 files into 1 table; 2,000 had been", text, "import", "-")
 	_, runs, _ := strings.Cut(text, "\n")
 	r.expect(runs+`{"end":true}`, "", "export")
+}
+
+func TestSequencesAndRetentionOutliveAnExport(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	sequence := func(last int) string {
+		return fmt.Sprintf(`{"table":"t","sequence":{"producer":"p","last":"%d"}}`+"\n", last)
+	}
+	retention := func(table string, cutoff int64) string {
+		return fmt.Sprintf(`{"spec":{"name":%[1]q,"format":"f"}}`+"\n"+`{"table":%[1]q,"retention":{"seconds":"31536000","cutoff":"%d"}}`+"\n", table, cutoff)
+	}
+	recent := retention("kept", time.Now().Unix()-31536000)
+	text := manifestOf("t", 0, 3) + sequence(7) + recent + retention("old", 5)
+	r.expect(`Table "old" had a retention of 365d, which is off`, text, "import", "-")
+	r.expect("Imported 0 files", text, "import", "-")
+	r.expect(sequence(7), "", "export")
+	r.expect(strings.Split(recent, "\n")[1], "", "export", "kept")
+	r.expect(`has producer "p" at 7, not 9`, sequence(9), "import", "-")
+	r.expect("line 1: a sequence needs", sequence(0), "import", "-")
 }

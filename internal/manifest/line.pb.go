@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One line of a manifest: a run, a spec, a begin or an end.
+// One line of a manifest: a run, a spec, a sequence, a retention, a begin or an end.
 type Line struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -31,8 +31,11 @@ type Line struct {
 	Files     []*Object              `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
 	Spec      *v1.TableSpec          `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The format's version. A manifest that has a begin must have an end, so that a cut one shows.
-	Begin         uint32 `protobuf:"varint,6,opt,name=begin,proto3" json:"begin,omitempty"`
-	End           bool   `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	Begin uint32 `protobuf:"varint,6,opt,name=begin,proto3" json:"begin,omitempty"`
+	End   bool   `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	// Each of these goes with a table.
+	Sequence      *v1.Sequence  `protobuf:"bytes,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Retention     *v1.Retention `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +117,20 @@ func (x *Line) GetEnd() bool {
 		return x.End
 	}
 	return false
+}
+
+func (x *Line) GetSequence() *v1.Sequence {
+	if x != nil {
+		return x.Sequence
+	}
+	return nil
+}
+
+func (x *Line) GetRetention() *v1.Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 // A key's field says how it is spelled, because many words are also valid base64.
@@ -289,7 +306,7 @@ var File_internal_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xcf\x01\n" +
+	"\x1cinternal/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xb0\x02\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -297,7 +314,9 @@ const file_internal_manifest_line_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x03(\v2\x15.tamp.manifest.ObjectR\x05files\x12&\n" +
 	"\x04spec\x18\x05 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x14\n" +
 	"\x05begin\x18\x06 \x01(\rR\x05begin\x12\x10\n" +
-	"\x03end\x18\a \x01(\bR\x03end\"\xb5\x02\n" +
+	"\x03end\x18\a \x01(\bR\x03end\x12-\n" +
+	"\bsequence\x18\b \x01(\v2\x11.tamp.v1.SequenceR\bsequence\x120\n" +
+	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\"\xb5\x02\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -332,15 +351,19 @@ var file_internal_manifest_line_proto_goTypes = []any{
 	(*Line)(nil),         // 0: tamp.manifest.Line
 	(*Object)(nil),       // 1: tamp.manifest.Object
 	(*v1.TableSpec)(nil), // 2: tamp.v1.TableSpec
+	(*v1.Sequence)(nil),  // 3: tamp.v1.Sequence
+	(*v1.Retention)(nil), // 4: tamp.v1.Retention
 }
 var file_internal_manifest_line_proto_depIdxs = []int32{
 	1, // 0: tamp.manifest.Line.files:type_name -> tamp.manifest.Object
 	2, // 1: tamp.manifest.Line.spec:type_name -> tamp.v1.TableSpec
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: tamp.manifest.Line.sequence:type_name -> tamp.v1.Sequence
+	4, // 3: tamp.manifest.Line.retention:type_name -> tamp.v1.Retention
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_manifest_line_proto_init() }

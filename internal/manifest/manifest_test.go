@@ -71,7 +71,7 @@ func FuzzRoundTrip(f *testing.F) {
 		w := NewWriter(&written)
 		for _, table := range tables {
 			if table.Spec != nil {
-				_ = w.Spec(table.Spec)
+				_ = w.Table(&tampv1.Table{Spec: table.Spec, Retention: table.Retention}, table.Sequences)
 			}
 			for _, run := range table.Runs {
 				_ = w.Run(table.Name, run.Decode())

@@ -35,8 +35,10 @@ const (
 // A Table is all that a manifest says of one table.
 type Table struct {
 	Name string
-	// Nil if the manifest has none.
-	Spec *tampv1.TableSpec
+	// Each is nil if the manifest has none.
+	Spec      *tampv1.TableSpec
+	Retention *tampv1.Retention
+	Sequences []*tampv1.Sequence
 	// The first that names the table.
 	Line int
 	// In the manifest's order.
@@ -139,8 +141,9 @@ func (r *reader) addAll(chunk []parsed) error {
 
 func (r *reader) add(line *Line) error {
 	kinds := 0
-	isRun := line.GetTable() != "" || len(line.GetFiles()) > 0 || line.GetPartition() != "" || line.GetWindow() != 0
-	for _, is := range [...]bool{isRun, line.GetSpec() != nil, line.GetBegin() != 0, line.GetEnd()} {
+	isState := line.GetSequence() != nil || line.GetRetention() != nil
+	isRun := line.GetTable() != "" && !isState || len(line.GetFiles()) > 0 || line.GetPartition() != "" || line.GetWindow() != 0
+	for _, is := range [...]bool{isRun, isState, line.GetSpec() != nil, line.GetBegin() != 0, line.GetEnd()} {
 		if is {
 			kinds++
 		}
@@ -150,6 +153,8 @@ func (r *reader) add(line *Line) error {
 		return errors.New(`a line is either a run, {"table":…,"files":[…]}, or a table's spec, {"spec":{…}}`)
 	case isRun:
 		return r.addRun(line)
+	case isState:
+		return r.addState(line)
 	case line.GetSpec() != nil:
 		return r.addSpec(line.GetSpec())
 	case line.GetEnd():
@@ -205,6 +210,19 @@ func (r *reader) addSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("table %q already has another spec", t.Name)
 	}
 	t.Spec = spec
+	return nil
+}
+
+func (r *reader) addState(line *Line) error {
+	t, err := r.table(line.GetTable())
+	if err != nil {
+		return err
+	}
+	t.Retention = cmp.Or(line.GetRetention(), t.Retention)
+	if s := line.GetSequence(); s != nil {
+		t.Sequences = append(t.Sequences, s)
+		return catalog.CheckSequence(s)
+	}
 	return nil
 }
 

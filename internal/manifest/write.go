@@ -28,8 +28,17 @@ func NewWriter(to io.Writer) *Writer {
 	return w
 }
 
-// Spec writes a table's spec.
-func (w *Writer) Spec(spec *tampv1.TableSpec) error { return w.write(&Line{Spec: spec}) }
+// Table writes all of a table but its runs.
+func (w *Writer) Table(table *tampv1.Table, sequences []*tampv1.Sequence) error {
+	name, err := table.GetSpec().GetName(), w.write(&Line{Spec: table.GetSpec()})
+	if r := table.GetRetention(); r != nil {
+		err = w.write(&Line{Table: name, Retention: r})
+	}
+	for _, s := range sequences {
+		err = w.write(&Line{Table: name, Sequence: s})
+	}
+	return err
+}
 
 // Run writes one run. Give a cell's runs oldest first, as a listing does.
 func (w *Writer) Run(table string, run *tampv1.Run) error {

@@ -36,7 +36,8 @@ type shardHost struct {
 	view    atomic.Pointer[view]
 	detail  atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	// writingSince is the node's time when the write under way began, or 0.
-	writingSince atomic.Int64
+	writingSince      atomic.Int64
+	stalledRetentions atomic.Uint64
 
 	// Only the shard's goroutine uses these.
 	shard    *shard.Shard

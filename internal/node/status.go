@@ -47,6 +47,13 @@ func (n *Node) Leads(shard uint32) bool {
 	return err == nil && h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER
 }
 
+// SetStalledRetentions gives a shard's status the one figure that needs a wall clock.
+func (n *Node) SetStalledRetentions(shard uint32, tables uint64) {
+	if h, err := n.hosting(shard); err == nil {
+		h.stalledRetentions.Store(tables)
+	}
+}
+
 // Status answers even while a shard is loading, recovering or stalled. Its parts must not be changed.
 func (n *Node) Status() *tampv1.NodeStatus {
 	status := &tampv1.NodeStatus{
@@ -72,6 +79,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		v := h.view.Load()
 		shard := proto.CloneOf(v.status)
 		shard.DiskWaitMs, shard.AgeMs = uint64(h.diskWait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
+		shard.StalledRetentions = h.stalledRetentions.Load()
 		status.Shards = append(status.Shards, shard)
 		if status.Settings == nil {
 			status.Settings = v.settings

@@ -133,6 +133,10 @@ func (c *cluster) warn() {
 	} else if n := t.FailingJobs; n > 0 {
 		warn(`Failing again and again: %s. See "tamp jobs --failing".`, english.Plural(int(n), "job", ""))
 	}
+	if n := t.StalledRetentions; n > 0 {
+		warn(`Nothing expires in %s, because a clock has jumped or the cluster was down for long. See "Retention has stalled" in the runbook.`,
+			english.Plural(int(n), "table", ""))
+	}
 	if n := t.HeldFiles; n > 0 {
 		warn(`Kept because the outputs that replaced them are missing from the store: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))

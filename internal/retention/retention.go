@@ -64,6 +64,8 @@ type Shard interface {
 	// Inspect shows the catalog, which may be behind, on the shard's loop.
 	Inspect(context.Context, func(*catalog.Catalog)) error
 	Alter(context.Context, *tampv1.AlterTableRequest) error
+	// SetStalled publishes how many tables' cutoffs wait for an operator.
+	SetStalled(tables uint64)
 }
 
 // Run moves a shard's cutoffs whenever this node leads it, until ctx ends.
@@ -76,6 +78,7 @@ func Run(ctx context.Context, shard Shard, log *slog.Logger) {
 			return
 		}
 		if !shard.Leads() {
+			shard.SetStalled(0)
 			continue
 		}
 		visits, err := pass(ctx, shard, time.Now())
@@ -89,8 +92,8 @@ func Run(ctx context.Context, shard Shard, log *slog.Logger) {
 
 // pass names the revision in each request, so one made from an old view, or delayed, is refused.
 func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err error) {
-	var after uint64
-	var stalled error
+	var after, stalledTables uint64
+	var example string
 	var alters errgroup.Group
 	alters.SetLimit(parallelAlters)
 	for more := true; more && err == nil; visits++ {
@@ -105,8 +108,8 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 				seen, after = seen+1, t.ID()
 				if r := next(t.Retention(), now); r != nil {
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: t.ID(), Revision: t.Info().GetRevision(), Retention: r})
-				} else if stalled == nil && Stalled(t.Retention(), now) {
-					stalled = fmt.Errorf(`this node's clock is far ahead of the cutoff of table %q, so nothing more expires; if the clock is right, repeat "tamp table retain"`, t.Spec().GetName())
+				} else if Stalled(t.Retention(), now) {
+					stalledTables, example = stalledTables+1, t.Spec().GetName()
 				}
 			}
 		})
@@ -114,5 +117,11 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 			alters.Go(func() error { return shard.Alter(ctx, request) })
 		}
 	}
-	return visits, errors.Join(err, alters.Wait(), stalled)
+	if err == nil {
+		shard.SetStalled(stalledTables)
+	}
+	if stalledTables > 0 {
+		err = errors.Join(err, fmt.Errorf(`this node's clock is far ahead of the cutoff of table %q, so nothing more expires; if the clock is right, repeat "tamp table retain"`, example))
+	}
+	return visits, errors.Join(err, alters.Wait())
 }

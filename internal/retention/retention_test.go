@@ -17,11 +17,14 @@ const day = 24 * time.Hour
 var start = time.Unix(1_800_000_000, 0)
 
 type fakeShard struct {
+	stalled uint64
 	sync.Mutex
 	catalog *catalog.Catalog
 }
 
 func (*fakeShard) Leads() bool { return true }
+
+func (s *fakeShard) SetStalled(tables uint64) { s.stalled = tables }
 
 func (s *fakeShard) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
 	s.Lock()
@@ -66,6 +69,9 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 		{7 * day, 3 * day, true},
 	} {
 		_, err := pass(t.Context(), s, start.Add(step.clock))
+		if step.stalled && s.stalled != tables || !step.stalled && s.stalled != 0 {
+			t.Fatalf("at %v, %d tables are reported as stalled", step.clock, s.stalled)
+		}
 		for table := range s.catalog.TablesAfter(0) {
 			if got := table.Retention().GetCutoff(); got != Cutoff(seconds, start.Add(step.moved)) || (err != nil) != step.stalled {
 				t.Fatalf("at %v, table %d has moved by %d s, with %v", step.clock, table.ID(), got-Cutoff(seconds, start), err)

@@ -33,7 +33,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	collectors.Wait()
 }
 
-// hosted is a collector.Shard and a backup.Shard on this node.
+// hosted is a collector.Shard, a retention.Shard and a backup.Shard on this node.
 type hosted struct {
 	node    *node.Node
 	service *api.Service
@@ -62,3 +62,5 @@ func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error 
 	_, err := h.service.AlterTable(ctx, req)
 	return err
 }
+
+func (h hosted) SetStalled(tables uint64) { h.node.SetStalledRetentions(h.id, tables) }

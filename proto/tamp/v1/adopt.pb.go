@@ -33,7 +33,9 @@ type ImportRequest struct {
 	// More runs will follow. Ingests are refused until a request without this.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// Judge the request, and change nothing.
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Producers go on from these, so that one that replays its input adds no row twice.
+	Sequences     []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *ImportRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *ImportRequest) GetSequences() []*Sequence {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
 }
 
 type ImportResponse struct {
@@ -437,13 +446,14 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\x84\x01\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xb5\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
 	"\x04runs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"P\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12/\n" +
+	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\"P\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +
@@ -486,17 +496,19 @@ var file_proto_tamp_v1_adopt_proto_goTypes = []any{
 	(*SubmitJobRequest)(nil),       // 5: tamp.v1.SubmitJobRequest
 	(*SubmitJobResponse)(nil),      // 6: tamp.v1.SubmitJobResponse
 	(*Run)(nil),                    // 7: tamp.v1.Run
-	(*Table)(nil),                  // 8: tamp.v1.Table
+	(*Sequence)(nil),               // 8: tamp.v1.Sequence
+	(*Table)(nil),                  // 9: tamp.v1.Table
 }
 var file_proto_tamp_v1_adopt_proto_depIdxs = []int32{
 	7, // 0: tamp.v1.ImportRequest.runs:type_name -> tamp.v1.Run
-	8, // 1: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
-	7, // 2: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: tamp.v1.ImportRequest.sequences:type_name -> tamp.v1.Sequence
+	9, // 2: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
+	7, // 3: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_adopt_proto_init() }

@@ -621,8 +621,10 @@ type ShardStatus struct {
 	ReadyFormats []string `protobuf:"bytes,36,rep,name=ready_formats,json=readyFormats,proto3" json:"ready_formats,omitempty"`
 	// How long the oldest garbage has been past its delete delay. In shard time, which stops in an idle shard. Held garbage is not counted.
 	GarbageOverdueMs uint64 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Tables whose retention waits for an operator, because the clock is far ahead of their cutoffs. Only the leader knows.
+	StalledRetentions uint64 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -938,6 +940,13 @@ func (x *ShardStatus) GetReadyFormats() []string {
 func (x *ShardStatus) GetGarbageOverdueMs() uint64 {
 	if x != nil {
 		return x.GarbageOverdueMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetStalledRetentions() uint64 {
+	if x != nil {
+		return x.StalledRetentions
 	}
 	return 0
 }
@@ -1758,7 +1767,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
-	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\x89\v\n" +
+	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\xb8\v\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1806,7 +1815,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"diskWaitMs\x12\x15\n" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
-	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\"\x99\x04\n" +
+	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
+	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\"\x99\x04\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +

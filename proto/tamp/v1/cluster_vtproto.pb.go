@@ -418,6 +418,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.StalledRetentions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledRetentions))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.GarbageOverdueMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageOverdueMs))
 		i--
@@ -1698,6 +1705,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.GarbageOverdueMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageOverdueMs))
+	}
+	if m.StalledRetentions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledRetentions))
 	}
 	if m.BackupFiles != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupFiles))
@@ -3758,6 +3768,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GarbageOverdueMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledRetentions", wireType)
+			}
+			m.StalledRetentions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledRetentions |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -539,6 +539,59 @@ func (x *Retention) GetCutoff() int64 {
 	return 0
 }
 
+// How far a producer has come in a table.
+type Sequence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Producer      string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sequence) Reset() {
+	*x = Sequence{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sequence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sequence) ProtoMessage() {}
+
+func (x *Sequence) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sequence.ProtoReflect.Descriptor instead.
+func (*Sequence) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sequence) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *Sequence) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Some of a table's cells. Each field that is set narrows them. The range includes both ends.
 type Cells struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +604,7 @@ type Cells struct {
 
 func (x *Cells) Reset() {
 	*x = Cells{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +616,7 @@ func (x *Cells) String() string {
 func (*Cells) ProtoMessage() {}
 
 func (x *Cells) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +629,7 @@ func (x *Cells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cells.ProtoReflect.Descriptor instead.
 func (*Cells) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cells) GetPartition() string {
@@ -620,7 +673,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +685,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +698,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *File) GetPath() string {
@@ -716,7 +769,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +781,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +794,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Run) GetPartition() string {
@@ -794,7 +847,7 @@ type Sketch struct {
 
 func (x *Sketch) Reset() {
 	*x = Sketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +859,7 @@ func (x *Sketch) String() string {
 func (*Sketch) ProtoMessage() {}
 
 func (x *Sketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +872,7 @@ func (x *Sketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
 func (*Sketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sketch) GetCellCount() uint64 {
@@ -864,7 +917,7 @@ type CellSketch struct {
 
 func (x *CellSketch) Reset() {
 	*x = CellSketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +929,7 @@ func (x *CellSketch) String() string {
 func (*CellSketch) ProtoMessage() {}
 
 func (x *CellSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +942,7 @@ func (x *CellSketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSketch.ProtoReflect.Descriptor instead.
 func (*CellSketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellSketch) GetPartition() string {
@@ -940,7 +993,7 @@ type RunSketch struct {
 
 func (x *RunSketch) Reset() {
 	*x = RunSketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1005,7 @@ func (x *RunSketch) String() string {
 func (*RunSketch) ProtoMessage() {}
 
 func (x *RunSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1018,7 @@ func (x *RunSketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSketch.ProtoReflect.Descriptor instead.
 func (*RunSketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunSketch) GetBytes() uint64 {
@@ -1040,7 +1093,10 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\"=\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\"\x9e\x01\n" +
+	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\":\n" +
+	"\bSequence\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9e\x01\n" +
 	"\x05Cells\x12!\n" +
 	"\tpartition\x18\x01 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
 	"\n" +
@@ -1109,7 +1165,7 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(MergeRule)(0),     // 0: tamp.v1.MergeRule
 	(RunState)(0),      // 1: tamp.v1.RunState
@@ -1117,21 +1173,22 @@ var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(*TableSpec)(nil),  // 3: tamp.v1.TableSpec
 	(*Table)(nil),      // 4: tamp.v1.Table
 	(*Retention)(nil),  // 5: tamp.v1.Retention
-	(*Cells)(nil),      // 6: tamp.v1.Cells
-	(*File)(nil),       // 7: tamp.v1.File
-	(*Run)(nil),        // 8: tamp.v1.Run
-	(*Sketch)(nil),     // 9: tamp.v1.Sketch
-	(*CellSketch)(nil), // 10: tamp.v1.CellSketch
-	(*RunSketch)(nil),  // 11: tamp.v1.RunSketch
+	(*Sequence)(nil),   // 6: tamp.v1.Sequence
+	(*Cells)(nil),      // 7: tamp.v1.Cells
+	(*File)(nil),       // 8: tamp.v1.File
+	(*Run)(nil),        // 9: tamp.v1.Run
+	(*Sketch)(nil),     // 10: tamp.v1.Sketch
+	(*CellSketch)(nil), // 11: tamp.v1.CellSketch
+	(*RunSketch)(nil),  // 12: tamp.v1.RunSketch
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
 	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
 	3,  // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
 	5,  // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	7,  // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
-	10, // 5: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	11, // 6: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	8,  // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
+	11, // 5: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	12, // 6: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
 	1,  // 7: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
@@ -1146,15 +1203,15 @@ func file_proto_tamp_v1_table_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
-	file_proto_tamp_v1_table_proto_msgTypes[4].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_tamp_v1_table_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_table_proto_rawDesc), len(file_proto_tamp_v1_table_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -438,7 +438,9 @@ type ListFilesRequest struct {
 	// what changed since, if the replica remembers that far back, and otherwise everything.
 	Since string `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
 	// With since: how long to wait for a newer version. At most 60 s.
-	WaitMs        uint64 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint64 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Also give every producer's sequence, as of the same version.
+	Sequences     bool `protobuf:"varint,10,opt,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *ListFilesRequest) GetWaitMs() uint64 {
 	return 0
 }
 
+func (x *ListFilesRequest) GetSequences() bool {
+	if x != nil {
+		return x.Sequences
+	}
+	return false
+}
+
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +557,9 @@ type Listing struct {
 	// and then add every part's runs. If false, this is a whole listing.
 	ChangesOnly bool `protobuf:"varint,4,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// Disjoint, and in the order of runs.
-	Replaced      []*Span `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced []*Span `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// In the first part, if asked for.
+	Sequences     []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +625,13 @@ func (x *Listing) GetChangesOnly() bool {
 func (x *Listing) GetReplaced() []*Span {
 	if x != nil {
 		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Listing) GetSequences() []*Sequence {
+	if x != nil {
+		return x.Sequences
 	}
 	return nil
 }
@@ -1942,7 +1960,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12*\n" +
 	"\averdict\x18\x03 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
-	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"\xda\x02\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"\xf8\x02\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -1954,7 +1972,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\amax_key\x18\x06 \x01(\fH\x04R\x06maxKey\x88\x01\x01\x12\x16\n" +
 	"\x06follow\x18\a \x01(\bR\x06follow\x12\x14\n" +
 	"\x05since\x18\b \x01(\tR\x05since\x12\x17\n" +
-	"\await_ms\x18\t \x01(\x04R\x06waitMsB\f\n" +
+	"\await_ms\x18\t \x01(\x04R\x06waitMs\x12\x1c\n" +
+	"\tsequences\x18\n" +
+	" \x01(\bR\tsequencesB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -1962,13 +1982,14 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\xb7\x01\n" +
+	"\b_max_key\"\xe8\x01\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
 	"\fchanges_only\x18\x04 \x01(\bR\vchangesOnly\x12)\n" +
-	"\breplaced\x18\x05 \x03(\v2\r.tamp.v1.SpanR\breplaced\"f\n" +
+	"\breplaced\x18\x05 \x03(\v2\r.tamp.v1.SpanR\breplaced\x12/\n" +
+	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
@@ -2151,28 +2172,29 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Refusal)(nil),                 // 38: tamp.v1.Refusal
 	(*Table)(nil),                   // 39: tamp.v1.Table
 	(*Run)(nil),                     // 40: tamp.v1.Run
-	(*Sketch)(nil),                  // 41: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 42: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 43: tamp.v1.Policy
-	(*Retention)(nil),               // 44: tamp.v1.Retention
-	(*Cells)(nil),                   // 45: tamp.v1.Cells
-	(*Job)(nil),                     // 46: tamp.v1.Job
-	(*Genesis)(nil),                 // 47: tamp.v1.Genesis
-	(*Settings)(nil),                // 48: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 49: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 50: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 51: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 52: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 53: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 54: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 55: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 56: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 57: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 58: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 59: tamp.v1.Credential
-	(*CredentialList)(nil),          // 60: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 61: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 62: tamp.v1.ClusterStatus
+	(*Sequence)(nil),                // 41: tamp.v1.Sequence
+	(*Sketch)(nil),                  // 42: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 43: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 44: tamp.v1.Policy
+	(*Retention)(nil),               // 45: tamp.v1.Retention
+	(*Cells)(nil),                   // 46: tamp.v1.Cells
+	(*Job)(nil),                     // 47: tamp.v1.Job
+	(*Genesis)(nil),                 // 48: tamp.v1.Genesis
+	(*Settings)(nil),                // 49: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 50: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 51: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 52: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 53: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 54: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 55: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 56: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 57: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 58: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 59: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 60: tamp.v1.Credential
+	(*CredentialList)(nil),          // 61: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 62: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 63: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2190,84 +2212,85 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	39, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
 	40, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	39, // 15: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	41, // 16: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	42, // 17: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	43, // 18: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	44, // 19: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	45, // 20: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	12, // 21: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	45, // 22: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	45, // 23: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	39, // 24: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	46, // 25: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 26: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	17, // 27: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	47, // 28: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	48, // 29: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 30: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	29, // 31: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	30, // 32: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	31, // 33: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	32, // 34: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	33, // 35: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	34, // 36: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 37: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 38: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 39: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 40: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	13, // 41: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	14, // 42: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	16, // 43: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	19, // 44: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	22, // 45: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	49, // 46: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	50, // 47: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	51, // 48: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	52, // 49: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	53, // 50: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	54, // 51: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	55, // 52: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	20, // 53: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 54: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	25, // 55: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	26, // 56: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	27, // 57: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	28, // 58: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 59: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	36, // 60: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	36, // 61: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	36, // 62: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	37, // 63: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	37, // 64: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	37, // 65: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 66: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 67: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	39, // 68: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	39, // 69: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	39, // 70: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	15, // 71: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	18, // 72: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	39, // 73: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	23, // 74: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	56, // 75: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	57, // 76: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	39, // 77: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	58, // 78: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	59, // 79: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	59, // 80: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	60, // 81: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	21, // 82: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	61, // 83: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	48, // 84: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	61, // 85: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	61, // 86: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	62, // 87: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	59, // [59:88] is the sub-list for method output_type
-	30, // [30:59] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	41, // 15: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	39, // 16: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	42, // 17: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	43, // 18: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	44, // 19: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	45, // 20: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	46, // 21: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	12, // 22: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	46, // 23: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	46, // 24: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	39, // 25: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	47, // 26: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 27: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	17, // 28: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	48, // 29: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	49, // 30: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 31: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	29, // 32: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	30, // 33: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	31, // 34: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	32, // 35: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	33, // 36: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	34, // 37: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 38: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 39: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 40: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 41: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	13, // 42: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	14, // 43: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	16, // 44: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	19, // 45: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	22, // 46: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	50, // 47: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	51, // 48: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	52, // 49: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	53, // 50: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	54, // 51: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	55, // 52: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	56, // 53: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	20, // 54: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 55: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	25, // 56: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	26, // 57: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	27, // 58: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	28, // 59: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 60: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	36, // 61: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	36, // 62: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	36, // 63: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	37, // 64: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	37, // 65: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	37, // 66: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 67: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 68: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	39, // 69: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	39, // 70: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	39, // 71: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	15, // 72: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	18, // 73: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	39, // 74: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	23, // 75: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	57, // 76: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	58, // 77: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	39, // 78: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	59, // 79: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	60, // 80: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	60, // 81: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	61, // 82: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	21, // 83: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	62, // 84: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	49, // 85: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	62, // 86: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	62, // 87: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	63, // 88: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	60, // [60:89] is the sub-list for method output_type
+	31, // [31:60] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
