@@ -10,6 +10,10 @@ type Batcher[T any] struct {
 	turns  []*queue[T] // The queues that have items, next first.
 	spare  []*queue[T]
 	size   Size
+	cuts   int // Those that took something.
+	// The table of the latest item, and the cuts that there had been when that last changed.
+	last      uint64
+	lastSince int
 }
 
 // Size measures items.
@@ -22,9 +26,10 @@ func (s Size) Reaches(limit Size) bool { return s.Items >= limit.Items || s.Byte
 func (s Size) Times(n int) Size { return Size{s.Items * n, s.Bytes * n} }
 
 type queue[T any] struct {
-	table uint64
-	items []sized[T]
-	next  int
+	table      uint64
+	items      []sized[T]
+	next       int
+	cut, share int // The last Cut that took from it, and how many.
 }
 
 type sized[T any] struct {
@@ -35,6 +40,10 @@ type sized[T any] struct {
 const (
 	// A table's commands apply faster side by side.
 	turnItems = 32
+	// One table gets no more of an entry. Others wait for about three entries, so this sets what its burst costs them.
+	maxShareItems = 512
+	// A table that has had the batcher to itself for this many entries delays nobody, and may fill them.
+	aloneAfterCuts = 16
 	// A queue that grew beyond this in a burst is not kept for reuse.
 	maxSpareItems = 1024
 )
@@ -44,6 +53,9 @@ func (b *Batcher[T]) Size() Size { return b.size }
 
 // Add queues an item behind the others of its table.
 func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
+	if table != b.last {
+		b.last, b.lastSince = table, b.cuts
+	}
 	q := b.queues[table]
 	if q == nil {
 		if b.queues == nil {
@@ -67,8 +79,11 @@ func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
 	b.size.Bytes += bytes
 }
 
-// Cut appends items to batch, a few from each table in turn, until they reach the limit.
+// Cut appends items to batch, a few from each table in turn, until they reach the limit or each table has its share.
 func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
+	var served []*queue[T]
+	b.cuts += min(len(b.turns), 1)
+	alone := b.cuts-b.lastSince > aloneAfterCuts
 	for taken := (Size{}); len(b.turns) > 0 && !taken.Reaches(limit); {
 		q := b.turns[0]
 		b.turns = b.turns[1:]
@@ -80,7 +95,14 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
 		}
 		if q.next < len(q.items) {
-			b.turns = append(b.turns, q)
+			if q.cut != b.cuts {
+				q.cut, q.share = b.cuts, 0
+			}
+			if q.share += turnItems; q.share < maxShareItems || (alone && len(b.queues) == 1) {
+				b.turns = append(b.turns, q)
+			} else {
+				served = append(served, q)
+			}
 			continue
 		}
 		delete(b.queues, q.table)
@@ -89,6 +111,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			b.spare = append(b.spare, q)
 		}
 	}
+	b.turns = append(b.turns, served...)
 	return batch
 }
 

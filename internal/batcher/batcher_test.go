@@ -21,6 +21,26 @@ func TestAHotTableDoesNotDelayColdOnes(t *testing.T) {
 	}
 }
 
+func TestATableFillsOnlyItsShareOfAnEntryUnlessItIsAlone(t *testing.T) {
+	var b Batcher[int]
+	limit := Size{Items: 4 * maxShareItems, Bytes: 1 << 20}
+	for range 100 * maxShareItems {
+		b.Add(1, 0, 1)
+	}
+	expect := func(want int) {
+		t.Helper()
+		if got := len(b.Cut(nil, limit)); got != want {
+			t.Fatalf("entry %d has %d items, want %d", b.cuts, got, want)
+		}
+	}
+	for range aloneAfterCuts {
+		expect(maxShareItems)
+	}
+	expect(limit.Items)
+	b.Add(2, 0, 1)
+	expect(maxShareItems + 1)
+}
+
 func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
 	type item struct{ table, number, bytes int }
 	rapid.Check(t, func(t *rapid.T) {
