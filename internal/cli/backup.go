@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/backup"
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -252,84 +249,4 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 	}
 	return nil
-}
-
-// exportBackup needs no cluster. It holds one shard in memory at a time.
-func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
-	vault, err := c.open(ctx, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
-	in, err := findBackup(ctx, vault, c.Backup)
-	if err != nil {
-		return err
-	}
-	w := manifest.NewWriter(out.stdout)
-	exported := map[string]bool{}
-	var files uint64
-	for shard := range in.Shards {
-		state, err := vault.Load(ctx, in, shard)
-		if err != nil {
-			return fmt.Errorf("the manifest is incomplete: %w", err)
-		}
-		for t := range state.TablesAfter(0) {
-			name := t.Spec().GetName()
-			if t.Dropped() || len(c.Tables) > 0 && !slices.Contains(c.Tables, name) {
-				continue
-			}
-			if err := exportImage(t.Image(), w); err != nil {
-				return fmt.Errorf("the manifest is incomplete: table %q: %w", name, err)
-			}
-			exported[name], files = true, files+t.Info().GetFiles()
-		}
-	}
-	for _, name := range c.Tables {
-		if !exported[name] {
-			return fmt.Errorf("the manifest is incomplete: the backup has no table %q", name)
-		}
-	}
-	if err := w.Finish(); err != nil {
-		return err
-	}
-	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID)
-	return nil
-}
-
-func exportImage(image *catalog.Image, w *manifest.Writer) error {
-	if image.Info().GetImporting() {
-		return errors.New("its own import was unfinished: name the other tables")
-	}
-	err := w.Table(image.Info(), slices.Collect(image.Sequences))
-	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))
-		return err == nil
-	})
-	return err
-}
-
-type restoreFlags struct {
-	Restore      string `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
-	AllowMissing bool   `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
-}
-
-// prepare checks the backup and says what it holds.
-func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv1.Settings) (backup.Info, error) {
-	if settings.GetStore() == nil {
-		return backup.Info{}, usagef("--restore needs --store-endpoint, to find the backup")
-	}
-	vault, err := backup.Open(settings)
-	if err != nil {
-		return backup.Info{}, err
-	}
-	defer vault.Close()
-	in, survey, err := surveyBackup(ctx, vault, f.Restore)
-	if err != nil {
-		return in, fmt.Errorf("nothing was changed: %w", err)
-	}
-	printSurvey(out, in, survey)
-	if err := missingFiles(survey); err != nil && !f.AllowMissing {
-		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
-	}
-	return in, nil
 }

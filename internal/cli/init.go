@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -78,4 +79,30 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintln(out.stdout, "Deleting is paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting")
 	}
 	return nil
+}
+
+type restoreFlags struct {
+	Restore      string `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
+	AllowMissing bool   `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
+}
+
+// prepare checks the backup and says what it holds.
+func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv1.Settings) (backup.Info, error) {
+	if settings.GetStore() == nil {
+		return backup.Info{}, usagef("--restore needs --store-endpoint, to find the backup")
+	}
+	vault, err := backup.Open(settings)
+	if err != nil {
+		return backup.Info{}, err
+	}
+	defer vault.Close()
+	in, survey, err := surveyBackup(ctx, vault, f.Restore)
+	if err != nil {
+		return in, fmt.Errorf("nothing was changed: %w", err)
+	}
+	printSurvey(out, in, survey)
+	if err := missingFiles(survey); err != nil && !f.AllowMissing {
+		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
+	}
+	return in, nil
 }

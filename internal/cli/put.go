@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/rowfile"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
 )
 
@@ -168,18 +169,28 @@ func readRowFile(ctx context.Context, name string, input io.Reader, options rowf
 	}
 }
 
-func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, result *putResult) error {
-	store, err := openStore(conn.node)
+// beginIngest opens the store first, so that missing keys cost no lease. The caller closes both.
+func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.Store, *client.Ingest, error) {
+	store, err := openStore(c.node)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	defer store.Close()
-	beginCtx, cancel := conn.bound(ctx)
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	ingest, err := conn.BeginIngest(beginCtx, c.Table)
+	ingest, err := c.BeginIngest(ctx, table)
+	if err != nil {
+		store.Close()
+		return nil, nil, err
+	}
+	return store, ingest, nil
+}
+
+func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, result *putResult) error {
+	store, ingest, err := conn.beginIngest(ctx, c.Table)
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
 	}
+	defer store.Close()
 	defer ingest.Close()
 	runs, err := upload(store, ingest)
 	if err != nil {

@@ -95,17 +95,11 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 				return fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", pair[0], c.Pairs[0])
 			}
 		}
-		store, err := openStore(conn.node)
+		store, ingest, err := conn.beginIngest(ctx, c.Table)
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		beginCtx, cancel := conn.bound(ctx)
-		defer cancel()
-		ingest, err := conn.BeginIngest(beginCtx, c.Table)
-		if err != nil {
-			return err
-		}
 		defer ingest.Close()
 		task, files := worker.NewTask(ingest.Lease.Lease, store, ingest), make([]*tampv1.File, len(run.Files))
 		for i, old := range run.Files {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/lab/labflag"
 	"github.com/quarrystone/tamp/internal/local"
 )
 
@@ -119,25 +120,10 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 	}
 	c := defaults(s)
 	f := flag.NewFlagSet("tamp-lab bench "+s.name, flag.ContinueOnError)
-	f.SetOutput(io.Discard)
 	c.bind(f)
-	if err := f.Parse(args[1:]); errors.Is(err, flag.ErrHelp) {
-		fmt.Fprintf(out, "Usage: %s [flags]\n\n%s\n\n", f.Name(), s.about)
-		f.SetOutput(out)
-		f.PrintDefaults()
+	given, err := labflag.Parse(f, args[1:], s.about, ownClusterFlags, out)
+	if err != nil {
 		return c, err
-	} else if err != nil {
-		return c, fmt.Errorf("%w; see %s --help", err, f.Name())
-	}
-	if f.NArg() > 0 {
-		return c, fmt.Errorf("unexpected argument %q; see %s --help", f.Arg(0), f.Name())
-	}
-	given := map[string]bool{}
-	f.Visit(func(f *flag.Flag) { given[f.Name] = true })
-	for _, name := range ownClusterFlags {
-		if given[name] && c.cluster != "" {
-			return c, fmt.Errorf("--%s shapes a new cluster, but --cluster names a running one; drop one of them", name)
-		}
 	}
 	if !given["seed"] {
 		c.seed = uint64(mathrand.Uint32())

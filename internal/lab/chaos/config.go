@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/lab/labflag"
 )
 
 const maxDeleteDelay = time.Minute
@@ -66,23 +68,10 @@ func (c *config) bind(f *flag.FlagSet) {
 func parseConfig(args []string, out io.Writer) (config, error) {
 	var c config
 	f := flag.NewFlagSet("tamp-lab chaos", flag.ContinueOnError)
-	f.SetOutput(io.Discard)
 	c.bind(f)
-	if err := f.Parse(args); errors.Is(err, flag.ErrHelp) {
-		fmt.Fprintf(out, "Usage: %s [flags]\n\nBreak a cluster under load, and check every promise.\n\n", f.Name())
-		f.SetOutput(out)
-		f.PrintDefaults()
+	given, err := labflag.Parse(f, args, "Break a cluster under load, and check every promise.", ownClusterFlags, out)
+	if err != nil {
 		return c, err
-	} else if err != nil {
-		return c, fmt.Errorf("%w; see %s --help", err, f.Name())
-	}
-	if f.NArg() > 0 {
-		return c, fmt.Errorf("unexpected argument %q; see %s --help", f.Arg(0), f.Name())
-	}
-	given := map[string]bool{}
-	f.Visit(func(f *flag.Flag) { given[f.Name] = true })
-	if i := slices.IndexFunc(ownClusterFlags, func(name string) bool { return given[name] }); i >= 0 && c.external() {
-		return c, fmt.Errorf("--%s shapes a new cluster, but --cluster names a running one; drop one of them", ownClusterFlags[i])
 	}
 	if !given["seed"] {
 		c.seed = uint64(rand.Uint32())
