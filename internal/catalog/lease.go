@@ -47,12 +47,12 @@ func (c *Catalog) Overdue(timeMs int64) []uint64 {
 	return counters
 }
 
-// TableOfToken returns the id of the table of an open lease, or 0.
-func (c *Catalog) TableOfToken(token *tampv1.Token) uint64 {
+// TableOfToken returns the id of the table of an open lease, or 0, and whether the lease is an attempt.
+func (c *Catalog) TableOfToken(token *tampv1.Token) (table uint64, attempt bool) {
 	if l := c.leases.byCounter[token.GetCounter()]; l != nil {
-		return l.table.table
+		return l.table.table, l.job != nil
 	}
-	return 0
+	return 0, false
 }
 
 // Granted returns the open lease that a claim already has, or nil.

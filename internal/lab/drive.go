@@ -19,8 +19,8 @@ const (
 	drainedAfter = 1500 * time.Millisecond
 	// checkTimeout ends the checks if the cluster has stopped answering.
 	checkTimeout = 15 * time.Minute
-	// readers is the most listings in flight.
-	readers = 256
+	// The listings in flight are those of a quarter of a second, or this many if that is more.
+	minReaders = 256
 )
 
 // A load is what a scenario puts through the engine.
@@ -148,7 +148,7 @@ func (b *bench) runLoad(ctx context.Context, l load, began time.Time) (series []
 			end := ended.Load()
 			return end == nil || due.Before(*end)
 		}}
-		group.Go(func() error { return listings.run(ctx, readers, b.list) })
+		group.Go(func() error { return listings.run(ctx, max(minReaders, int(b.listings/4)), b.list) })
 	}
 	draining, drained := context.WithCancel(ctx)
 	defer drained()

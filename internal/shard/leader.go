@@ -92,7 +92,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.answer(r, refusal)
 		} else {
 			l.declined.add(l.now, cmd.GetDecline())
-			l.queue.Add(l.tableOf(cmd), r, cmd.SizeVT())
+			l.queue.Add(l.queueOf(cmd), r, cmd.SizeVT())
 		}
 	}
 }
@@ -116,10 +116,15 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 	l.claims = append(l.claims, r)
 }
 
-// tableOf returns the table whose turn a command waits for. Those with none share table 0.
-func (l *leader) tableOf(cmd *wire.Command) uint64 {
+// queueOf names the queue in which a command waits: its table's id, or 0 if it has none. A table's
+// attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
+func (l *leader) queueOf(cmd *wire.Command) uint64 {
 	if token := cmd.Token(); token != nil {
-		return l.catalog.TableOfToken(token)
+		table, attempt := l.catalog.TableOfToken(token)
+		if attempt {
+			return ^table
+		}
+		return table
 	}
 	if t := l.catalog.Table(cmd.TableName()); t != nil {
 		return t.ID()
