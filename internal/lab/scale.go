@@ -38,7 +38,7 @@ var scale = scenario{
 	about: "The design tier: a steady live set under load, then an empty replica, then a cold restart.",
 	defaults: func(c *config) {
 		c.tables, c.files, c.bigFiles, c.slots, c.rate, c.listings = 100_000, 20_000_000, 2_000_000, 20_000, 20_000, 10_000
-		c.duration, c.listCells, c.writers = 10*time.Minute, 1, 4000
+		c.duration, c.listCells = 10*time.Minute, 1
 	},
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.files, "files", c.files, "live files in all")
