@@ -4,6 +4,11 @@
 // 10,000 results for one table become several entries with the other tables' commands in each.
 package batcher
 
+import "slices"
+
+// Apart, added to a table's number, names a second queue of that table, with turns and a share of its own.
+const Apart = 1 << 63
+
 // A Batcher queues items by table. The zero Batcher is empty.
 type Batcher[T any] struct {
 	queues map[uint64]*queue[T]
@@ -53,8 +58,8 @@ func (b *Batcher[T]) Size() Size { return b.size }
 
 // Add queues an item behind the others of its table.
 func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
-	if table != b.last {
-		b.last, b.lastSince = table, b.cuts
+	if table&^Apart != b.last {
+		b.last, b.lastSince = table&^Apart, b.cuts
 	}
 	q := b.queues[table]
 	if q == nil {
@@ -83,7 +88,7 @@ func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
 func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	var served []*queue[T]
 	b.cuts += min(len(b.turns), 1)
-	alone := b.cuts-b.lastSince > aloneAfterCuts
+	alone := b.cuts-b.lastSince > aloneAfterCuts && !slices.ContainsFunc(b.turns, func(q *queue[T]) bool { return q.table&^Apart != b.last })
 	for taken := (Size{}); len(b.turns) > 0 && !taken.Reaches(limit); {
 		q := b.turns[0]
 		b.turns = b.turns[1:]
@@ -98,7 +103,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			if q.cut != b.cuts {
 				q.cut, q.share = b.cuts, 0
 			}
-			if q.share += turnItems; q.share < maxShareItems || (alone && len(b.queues) == 1) {
+			if q.share += turnItems; q.share < maxShareItems || alone {
 				b.turns = append(b.turns, q)
 			} else {
 				served = append(served, q)

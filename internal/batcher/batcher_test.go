@@ -41,6 +41,24 @@ func TestATableFillsOnlyItsShareOfAnEntryUnlessItIsAlone(t *testing.T) {
 	expect(maxShareItems + 1)
 }
 
+func TestATablesSecondQueuePassesItsFirstAndLeavesItAlone(t *testing.T) {
+	var b Batcher[int]
+	limit := Size{Items: 4 * maxShareItems, Bytes: 1 << 20}
+	for range 100 * maxShareItems {
+		b.Add(1, 0, 1)
+	}
+	var batch []int
+	for range aloneAfterCuts + 1 {
+		b.Add(1|Apart, 1, 1)
+		if batch = b.Cut(nil, limit); !slices.Contains(batch, 1) {
+			t.Fatalf("entry %d left the item waiting", b.cuts)
+		}
+	}
+	if len(batch) != limit.Items {
+		t.Fatalf("a lone table got %d items of an entry", len(batch))
+	}
+}
+
 func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
 	type item struct{ table, number, bytes int }
 	rapid.Check(t, func(t *rapid.T) {

@@ -122,7 +122,7 @@ func (l *leader) queueOf(cmd *wire.Command) uint64 {
 	if token := cmd.Token(); token != nil {
 		table, attempt := l.catalog.TableOfToken(token)
 		if attempt {
-			return ^table
+			return table | batcher.Apart
 		}
 		return table
 	}
