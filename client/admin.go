@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
@@ -148,7 +149,9 @@ func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStat
 // direct makes one try on one node.
 func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node
-	if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.address == address }); i >= 0 {
+	// A connection that is backing off repeats its last error, though the node may be back.
+	usable := func(n *node) bool { return n.address == address && n.conn.GetState() != connectivity.TransientFailure }
+	if i := slices.IndexFunc(c.nodes, usable); i >= 0 {
 		n = c.nodes[i]
 	} else {
 		var err error

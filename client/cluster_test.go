@@ -210,3 +210,24 @@ func TestPausedClientDoesNotBlameItsNode(t *testing.T) {
 		t.Fatal("the client ended early")
 	}
 }
+
+func TestANodeThatHasJustComeBackAnswersAtOnce(t *testing.T) {
+	t.Parallel()
+	ctx := timeout(t, time.Minute)
+	cluster, err := local.Start(ctx, local.Config{Nodes: 1, MetadataOnly: true})
+	check(err)
+	defer cluster.Close()
+	node := cluster.Nodes[0]
+	for range 3 {
+		node.Kill()
+		for range 2 {
+			if _, err := cluster.Client.NodeStatus(ctx, node.Address); err == nil {
+				t.Fatal("a dead node answered")
+			}
+		}
+		check(node.Start(ctx))
+		if _, err := cluster.Client.NodeStatus(ctx, node.Address); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
