@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/local"
@@ -66,6 +68,46 @@ func ingestText(ctx context.Context, c *client.Client, store *memstore.Store, pr
 	store.SetObject(file.GetPath(), []byte(text))
 	_, err = ingest.CommitSequence(ctx, producer, sequence, &tampv1.Run{Partition: "eu", Files: []*tampv1.File{file}})
 	return err
+}
+
+func TestASnapshotPinsTheTableThatItLists(t *testing.T) {
+	t.Parallel()
+	ctx := timeout(t, 2*time.Minute)
+	cluster, err := local.Start(ctx, local.Config{Nodes: 1, Shards: 1, MetadataOnly: true})
+	check(err)
+	defer cluster.Close()
+	first, err := cluster.Client.CreateTable(ctx, events)
+	check(err)
+
+	// The table is dropped and made again between the pin and the listing.
+	var once sync.Once
+	swap := func(call context.Context, d *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		if method == tampv1.Tamp_ListFiles_FullMethodName {
+			once.Do(func() {
+				check(cluster.Client.DropTable(ctx, "events", first.GetId()))
+				_, err := cluster.Client.CreateTable(ctx, events)
+				check(err)
+			})
+		}
+		return open(call, d, conn, method, options...)
+	}
+	var pinned atomic.Pointer[tampv1.Lease]
+	reader, err := client.New(client.Config{
+		Addresses: cluster.Addresses(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(swap)},
+		Observe: func(e client.Event) {
+			if lease := e.Answer.GetLease(); lease != nil {
+				pinned.Store(lease)
+			}
+		},
+	})
+	check(err)
+	defer reader.Close()
+	snapshot, err := reader.Snapshot(ctx, &tampv1.ListFilesRequest{Table: "events"})
+	check(err)
+	defer snapshot.Close()
+	if id := snapshot.Table.GetId(); id == first.GetId() || !strings.Contains(pinned.Load().GetPrefix(), fmt.Sprintf("/%d/", id)) {
+		t.Fatalf("table %d is listed, and the pin is %v", id, pinned.Load())
+	}
 }
 
 // Writers, a reader and a worker never see an error while the leader is killed and then their door is paused.

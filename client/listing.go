@@ -20,16 +20,20 @@ type Snapshot struct {
 
 // Snapshot pins a table and lists it. ctx bounds only that. Close the snapshot when done.
 func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
-	pin, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}})
-	if err != nil {
-		return nil, err
+	for {
+		pin, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}})
+		if err != nil {
+			return nil, err
+		}
+		listing, err := c.List(ctx, request)
+		// Another table may have taken the name since the pin.
+		if err == nil && listing.GetTable().GetId() == pin.GetTableId() {
+			return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), pin: pin}, nil
+		}
+		if pin.handBack(); err != nil {
+			return nil, err
+		}
 	}
-	listing, err := c.List(ctx, request)
-	if err != nil {
-		pin.handBack()
-		return nil, err
-	}
-	return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), pin: pin}, nil
 }
 
 // Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.

@@ -70,6 +70,7 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 func AnswerOf(outcome *wire.Outcome) *tampv1.Answer {
 	lease := outcome.GetLease()
 	if lease != nil {
+		lease.TableId = outcome.GetTableId()
 		lease.Prefix = catalog.Prefix(outcome.GetRoot(), outcome.GetTableId(), lease.GetToken())
 		if job := lease.GetJob(); job != nil {
 			job.Inputs = catalog.Unpack(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId())

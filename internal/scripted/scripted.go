@@ -164,7 +164,7 @@ func (f Frame) Answer(answers ...*tampv1.Answer) {
 // Grant is a lease of 9 s on a job of the format "text", with one input of 5 bytes named "in".
 func Grant(counter uint64) *tampv1.Answer {
 	return &tampv1.Answer{Lease: &tampv1.Lease{
-		Token: &tampv1.Token{Counter: counter}, DurationMs: 9000, Prefix: fmt.Sprintf("t/%d-", counter),
+		Token: &tampv1.Token{Counter: counter}, TableId: 1, DurationMs: 9000, Prefix: fmt.Sprintf("t/%d-", counter),
 		Table: &tampv1.TableSpec{Name: "t", Format: "text"},
 		Job:   &tampv1.Job{Id: counter, Inputs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "in", Bytes: 5}}}}},
 	}}

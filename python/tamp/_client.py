@@ -206,6 +206,8 @@ class Client:
         try:
             parts = [line["result"] for line in self._nodes.stream("GET", f"{_path(table)}/files?{query}")]
             store, listed = self._store, parts[0]["table"]
+            if listed["id"] != pin.granted["table_id"]:
+                raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
             files = [
                 File(
                     f"{store.bucket}/{f['path']}", int(f["bytes"]), int(f["rows"]), run["partition"], int(run["window"])

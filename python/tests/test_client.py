@@ -39,6 +39,24 @@ def test_a_replayed_append_adds_nothing(client: tamp.Client, events: str) -> Non
     assert (client.sequence(events, "a&b"), count(client, events)) == (1, 2)
 
 
+def test_a_snapshot_is_never_of_another_table_than_its_pin(
+    client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stream = client._nodes.stream
+
+    def swap_first(method: str, path: str, *args: Any, **options: Any) -> Any:
+        if "/files" in path:
+            monkeypatch.undo()
+            old = client._nodes.call("GET", f"/v1/tables/{events}")["table"]["id"]
+            client._nodes.call("DELETE", f"/v1/tables/{events}?id={old}")
+            client.create_table(events, ROWS.schema, sort_by=["k"])
+        return stream(method, path, *args, **options)
+
+    monkeypatch.setattr(client._nodes, "stream", swap_first)
+    with pytest.raises(tamp.Error, match="dropped and made again"):
+        client.snapshot(events)
+
+
 @pytest.mark.parametrize(
     ("rows", "cause"),
     [

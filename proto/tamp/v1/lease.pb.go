@@ -286,7 +286,9 @@ type Lease struct {
 	Prefix string     `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Table  *TableSpec `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	// Set for an attempt.
-	Job           *Job `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
+	Job *Job `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
+	// A pin holds only the table with this id, not a later one of the same name.
+	TableId       uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *Lease) GetJob() *Job {
 		return x.Job
 	}
 	return nil
+}
+
+func (x *Lease) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
 }
 
 // Reserved runs of one cell, to be replaced by one run.
@@ -1065,14 +1074,15 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xb0\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xcb\x01\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
 	"durationMs\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12(\n" +
 	"\x05table\x18\x04 \x01(\v2\x12.tamp.v1.TableSpecR\x05table\x12\x1e\n" +
-	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\"\x85\x01\n" +
+	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\"\x85\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
