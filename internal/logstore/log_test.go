@@ -303,3 +303,26 @@ func writeFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 		return err
 	}))
 }
+
+func TestDiskUseLevelsOffAsTheLogIsTrimmed(t *testing.T) {
+	const entryBytes, kept = 64 << 10, 64
+	log := openLog(t, folderOn(vfs.NewMem()))
+	defer log.Close()
+	data, base := make([]byte, entryBytes), uint64(0)
+	for index := uint64(1); index <= 64*kept; index++ {
+		w := &replica.Write{Entries: []*wire.LogEntry{{Index: index, Term: 1, Data: data}}}
+		if index%kept == 0 {
+			base = index - 1
+			w.DropThrough = base
+		}
+		w.State = &wire.DiskState{Snapshot: &wire.Snapshot{File: 1, Index: base}}
+		must(t, log.Write(w))
+	}
+	// Of 256 MiB written, no more may stay than the write-ahead files that are kept for reuse, and a table.
+	const limit = (waitingMemTables+2)*memTableBytes + tableBytes
+	for deadline := time.Now().Add(time.Minute); log.db.Metrics().DiskSpaceUsage() > limit; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the log takes %d MiB", log.db.Metrics().DiskSpaceUsage()>>20)
+		}
+	}
+}

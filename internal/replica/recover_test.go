@@ -136,6 +136,36 @@ func TestAMajorityOfLostDisksNeedsAnOverrideEvenAfterAnotherInit(t *testing.T) {
 	w.require(t, w.nodes[0].override() == nil && w.progresses(2*time.Second) && len(w.history) == 2, "the override did not end the wait")
 }
 
+func TestARestoredGroupIsBornOnceFromItsBackup(t *testing.T) {
+	backup := toyState{count: 1000, hash: 7}
+	restore := func(n *node) {
+		n.disk = fakeDisk{}
+		n.disk.addFile(1, backup)
+		n.disk.apply(replica.BirthFrom(1, 100))
+	}
+	for seed := range uint64(20) {
+		// Most disks are lost before the birth, so the backup must come from the one that has it.
+		w := newWorld(seed, 3)
+		for _, n := range w.nodes {
+			n.loseDisk(fakeDisk{})
+		}
+		restore(w.nodes[seed%3])
+		w.startAll()
+		w.require(t, w.progresses(3*time.Second), "the group was not born")
+		for _, n := range w.nodes {
+			w.require(t, n.machine.state.count > backup.count, "a member started without the backup")
+		}
+
+		for _, n := range w.nodes[:2] {
+			n.loseDisk(fakeDisk{})
+			n.reboot()
+			restore(n)
+		}
+		w.startAll()
+		w.require(t, w.nodes[0].waits("2 of 3 disks"), "a repeated restore made a new group")
+	}
+}
+
 func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		w := running(t, 1, size)

@@ -45,8 +45,7 @@ func newLone(t *testing.T, leases int) (*lone, []*tampv1.Token) {
 	l.await(t, l.send(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}}), 0)
 	tokens := make([]*tampv1.Token, leases)
 	for i := range tokens {
-		begin := &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}
-		tokens[i] = l.await(t, l.send(begin), 0).GetLease().GetToken()
+		tokens[i] = l.do(t, beginIngest("t")).GetLease().GetToken()
 	}
 	return l, tokens
 }

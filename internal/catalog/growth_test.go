@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAPinEndsAtItsMaximumAgeHoweverItIsRenewed(t *testing.T) {
+	c := New(0, 1, &tampv1.Settings{MaxPinMs: 60_000, DeleteDelayMs: 1000})
+	churn(t, c, 1)
+	pin := applyOne(c, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}).GetLease().GetToken()
+	from := c.timeMs
+	applyOne(c, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: c.Table("t").ID()}}})
+	for age := int64(3000); age <= 60_000; age += 3000 {
+		renew := &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: pin, Progress: uint64(age)}}}
+		verdict := c.Apply(&wire.Entry{TimeMs: from + age, Commands: []*wire.Command{renew}})[0].GetVerdict()
+		open, due := verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED, len(c.DueGarbage(10)) > 0
+		if open != (age < 60_000) || due == open {
+			t.Fatalf("after %d ms the verdict is %v, and garbage is due: %v", age, verdict, due)
+		}
+	}
+}
+
+func TestStateLevelsOffUnderChurn(t *testing.T) {
+	c := New(0, 1, &tampv1.Settings{DeleteDelayMs: 1000, VerdictMemoryMs: 10_000})
+	var sizes []int
+	for range 12 {
+		churn(t, c, 1000)
+		table := c.Table("t")
+		drop := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
+		applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: drop}})
+		c.Apply(&wire.Entry{TimeMs: c.timeMs + 2000})
+		for _, g := range c.DueGarbage(1 << 20) {
+			due := slices.Collect(g.Due)
+			applyOne(c, &wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c, due[len(due)-1].Number)}})
+		}
+		sizes = append(sizes, len(snapshotOf(t, c)))
+	}
+	if c.GarbageFiles() > 0 || slices.Max(sizes[8:]) > slices.Max(sizes[:4])*5/4 {
+		t.Fatalf("%d files of garbage are left, and the snapshots had %v bytes", c.GarbageFiles(), sizes)
+	}
+}
