@@ -40,7 +40,7 @@ type Shard interface {
 }
 
 // A keeper does one replica's work while it leads. Each decision is logged before it is carried out,
-// and carrying one out twice does no harm, so a keeper that is paused or deposed needs no fence.
+// and carrying one out twice does no harm. Only storing a backup needs a view that is current.
 type keeper struct {
 	genesis *tampv1.Genesis
 	id      uint32
@@ -136,11 +136,23 @@ func (k *keeper) fail(ctx context.Context, id ID, cause error) error {
 	return err
 }
 
+// stillRuns asks a quorum. A deposed leader that trusted its own view could store a backup that has ended, and so holds no files.
+func (k *keeper) stillRuns(ctx context.Context, id ID) (runs bool, err error) {
+	var v view
+	if err := k.shard.Read(ctx, v.take); err != nil {
+		return false, err
+	}
+	return catalog.RunningBackup(v.Backups).GetNumber() == id.Number, nil
+}
+
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
 	if hold == nil || hold.Number == k.saved && time.Since(k.savedAt) < tidyEvery {
 		return nil
+	}
+	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {
+		return err
 	}
 	vault, err := Open(v.settings)
 	if err != nil {

@@ -1,15 +1,21 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/local"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -95,6 +101,48 @@ func TestABackupOutlivesItsLeader(t *testing.T) {
 	r.awaitOnlyNamedFiles(tables)
 	if infos := r.backups(); len(infos) != 1 || !infos[0].Complete() {
 		t.Errorf("got %+v, want one complete backup", infos)
+	}
+}
+
+// A deposed is a replica that still believes that it leads, and sees an old catalog unless it asks a quorum.
+type deposed struct {
+	old, current *catalog.Catalog
+	looks        atomic.Int64
+}
+
+func (*deposed) Leads() bool { return true }
+
+func (d *deposed) Inspect(_ context.Context, see func(*catalog.Catalog)) error {
+	d.looks.Add(1)
+	see(d.old)
+	return nil
+}
+
+func (d *deposed) Read(_ context.Context, see func(*catalog.Catalog)) error {
+	see(d.current)
+	return nil
+}
+
+func (*deposed) Step(context.Context, uint32, *wire.BackupStep) (*wire.BackupHold, error) {
+	return &wire.BackupHold{}, nil
+}
+
+// Such a backup would be offered for ever, while the files that it names were deleted.
+func TestADeposedLeaderRevivesNoBackupThatHasEnded(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	genesis := &tampv1.Genesis{ClusterId: 1, Shards: 1, Settings: r.Settings}
+	shard := &deposed{old: catalog.New(0, 1, r.Settings), current: catalog.New(0, 1, r.Settings)}
+	for _, step := range []*wire.BackupStep{{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: 1}, backup.Begin(genesis, 1)} {
+		shard.old.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Backup{Backup: step}}}})
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	var keeper sync.WaitGroup
+	keeper.Go(func() { backup.Run(ctx, genesis, 0, shard, slog.New(slog.DiscardHandler)) })
+	r.await("many rounds of chores", func() bool { return shard.looks.Load() > 30 })
+	stop()
+	keeper.Wait()
+	if infos := r.backups(); len(infos) > 0 {
+		t.Errorf("the store has %+v", infos)
 	}
 }
 

@@ -77,6 +77,9 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
 	if err != nil || !in.hasParts() {
 		return err
 	}
+	if runs, err := r.stillRuns(ctx, id); !runs {
+		return err
+	}
 	if err := vault.mark(ctx, id, completeName); err != nil {
 		return err
 	}

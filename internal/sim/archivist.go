@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -50,7 +51,8 @@ func (a archivist) decide(register *wire.Backups) {
 	for _, h := range register.GetHolds() {
 		switch h.GetState() {
 		case wire.BackupState_BACKUP_STATE_RUNNING:
-			if a.save(h.GetNumber()) {
+			// A keeper asks a quorum first, which knows of at least the endings seen here.
+			if !slices.Contains(a.weather.endedBackups, h.GetNumber()) && a.save(h.GetNumber()) {
 				advance(wire.BackupStep_KIND_COMPLETE, h)
 			} else if a.oneIn(5) {
 				advance(wire.BackupStep_KIND_FAIL, h)
@@ -61,6 +63,7 @@ func (a archivist) decide(register *wire.Backups) {
 			}
 		case wire.BackupState_BACKUP_STATE_FAILED, wire.BackupState_BACKUP_STATE_EXPIRED:
 			delete(a.store.backups, h.GetNumber())
+			a.weather.endedBackups = append(a.weather.endedBackups, h.GetNumber())
 			advance(wire.BackupStep_KIND_FORGET, h)
 		}
 	}
