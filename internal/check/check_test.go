@@ -43,6 +43,17 @@ func TestEachRuleFires(t *testing.T) {
 			s.list()
 			s.record(true, &Event_Read{&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t"}}}})
 		}},
+		{1, "commit lost", func(s *script) {
+			// The drop overlaps the ingest, but the run is seen after it.
+			before := s.now
+			a := s.ingest()
+			s.now = before
+			s.callTime *= 3
+			s.dropCells(&tampv1.Cells{})
+			s.list(a)
+			s.version++
+			s.list()
+		}},
 		{2, "dropped run listed", func(s *script) { a := s.ingest(); s.dropCells(&tampv1.Cells{}); s.list(a) }},
 		{1, "commit lost", func(s *script) { s.dropCells(&tampv1.Cells{}); s.ingest(); s.list() }},
 		{1, "commit lost", func(s *script) { s.ingest(); s.dropCells(&tampv1.Cells{Partition: new("p")}); s.list() }},
@@ -220,6 +231,19 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.list(a, b, c)
 			s.version++
 			s.list(b, c)
+		},
+		"an unanswered job with no output takes a run that outlived a drop": func(s *script) {
+			before := s.now
+			a := s.ingest()
+			s.now = before
+			s.callTime *= 3
+			s.dropCells(&tampv1.Cells{})
+			b := s.ingest()
+			s.list(a, b)
+			l := s.grant(pollCall(), &tampv1.Job{Inputs: []*tampv1.Run{a, b}, MayDropTombstones: true})
+			s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Drops: &tampv1.Drops{Tombstones: 2}}), unanswered)
+			s.version++
+			s.list()
 		},
 		"a retry hears of its own commit": func(s *script) {
 			l := s.begin()

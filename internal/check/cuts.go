@@ -94,6 +94,12 @@ func (p *replay) assumeCut(r *run) bool {
 	if r.cut == nil || r.cut.sent > p.by.received || !r.live {
 		return false
 	}
+	// A cut that was done before a listing which showed the run has spared it.
+	if r.lastRead != nil {
+		if k := p.firstCut(p.table, r, r.lastRead.sent); k == nil || k.sent > p.by.received {
+			return false
+		}
+	}
 	r.live = false
 	r.place.cell.runs.Delete(r)
 	r.place.cell.recount = true
