@@ -1,6 +1,7 @@
 package tamp
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ var (
 	inlineCode = regexp.MustCompile("`[^`\n]*`")
 	link       = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading    = regexp.MustCompile(`(?m)^#+ +(.*)$`)
+	testName   = regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w+)`")
 	notInSlug  = regexp.MustCompile(`[^\p{L}\p{N} _-]`)
 )
 
@@ -67,5 +69,28 @@ func TestRelativeLinksResolve(t *testing.T) {
 	})
 	if err != nil || pages == 0 {
 		t.Fatalf("read %d pages: %v", pages, err)
+	}
+}
+
+func TestEveryTestThatAPageNamesExists(t *testing.T) {
+	var sources []byte
+	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		sources = append(sources, text...)
+		return err
+	})
+	pages, _ := filepath.Glob("docs/*.md") // The pattern is valid.
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("found %d pages: %v", len(pages), err)
+	}
+	for _, page := range pages {
+		for _, match := range testName.FindAllStringSubmatch(prose(t, page), -1) {
+			if !bytes.Contains(sources, []byte("func "+match[1]+"(")) {
+				t.Errorf("%s names %s, which is no test", page, match[1])
+			}
+		}
 	}
 }

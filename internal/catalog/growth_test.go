@@ -24,19 +24,48 @@ func TestAPinEndsAtItsMaximumAgeHoweverItIsRenewed(t *testing.T) {
 	}
 }
 
+// emptyTable drops all of churn's files, and has them collected.
+func emptyTable(c *Catalog) {
+	table := c.Table("t")
+	drop := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
+	applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: drop}})
+	c.Apply(&wire.Entry{TimeMs: c.timeMs + 2000})
+	for _, g := range c.DueGarbage(1 << 20) {
+		due := slices.Collect(g.Due)
+		applyOne(c, &wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c, due[len(due)-1].Number)}})
+	}
+}
+
+func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
+	c := New(0, 1, &tampv1.Settings{DeleteDelayMs: 1000, VerdictMemoryMs: 10_000})
+	churn(t, c, 1)
+	begin := func() *wire.Command {
+		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+		token := o.GetLease().GetToken()
+		file := &tampv1.File{Path: Prefix(o.GetRoot(), o.GetTableId(), token) + "a", Bytes: 1, Rows: 1}
+		req := &tampv1.CommitRequest{Token: token, Producer: "p", Sequence: 1, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}}
+		return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
+	}
+	verdict := func(result *wire.Command) *tampv1.Verdict {
+		return c.Apply(&wire.Entry{Commands: []*wire.Command{result}})[0].GetVerdict()
+	}
+	first := begin()
+	verdict(first)
+	churn(t, c, 3000)
+	emptyTable(c)
+	c = reloaded(t, c)
+	retry, replay := verdict(first), verdict(begin())
+	if retry.GetKind() != tampv1.VerdictKind_VERDICT_KIND_TOO_OLD || replay.GetKind() != tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || c.Table("t").Info().GetFiles() > 0 {
+		t.Fatalf("the retry got %v, and the replay %v", retry, replay)
+	}
+}
+
 func TestStateLevelsOffUnderChurn(t *testing.T) {
 	c := New(0, 1, &tampv1.Settings{DeleteDelayMs: 1000, VerdictMemoryMs: 10_000})
 	var sizes []int
 	for range 12 {
 		churn(t, c, 1000)
-		table := c.Table("t")
-		drop := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
-		applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: drop}})
-		c.Apply(&wire.Entry{TimeMs: c.timeMs + 2000})
-		for _, g := range c.DueGarbage(1 << 20) {
-			due := slices.Collect(g.Due)
-			applyOne(c, &wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c, due[len(due)-1].Number)}})
-		}
+		emptyTable(c)
 		sizes = append(sizes, len(snapshotOf(t, c)))
 	}
 	if c.GarbageFiles() > 0 || slices.Max(sizes[8:]) > slices.Max(sizes[:4])*5/4 {
