@@ -51,8 +51,9 @@ func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
 	}
 	first := begin()
 	verdict(first)
-	churn(t, c, 3000)
+	churn(t, c, 1000)
 	emptyTable(c)
+	c.Apply(&wire.Entry{TimeMs: c.timeMs + 11_000})
 	c = reloaded(t, c)
 	retry, replay := verdict(first), verdict(begin())
 	if retry.GetKind() != tampv1.VerdictKind_VERDICT_KIND_TOO_OLD || replay.GetKind() != tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || c.Table("t").Info().GetFiles() > 0 {
