@@ -202,7 +202,12 @@ func TestAnyNodeGivesAnyShardsJobsAndShardsShareWorkers(t *testing.T) {
 	for _, nodes := range []int{6, 9} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			s := startSpread(t, local.Config{Nodes: nodes, MetadataOnly: true})
-			s.await("each node to lead one shard", s.balanced)
+			s.Nodes[0].Kill()
+			check(s.addJobs(s.ctx, s.Client, 0, 1)) // Another node now leads two shards.
+			s.doJob(s.Client, func() {})
+			check(s.Nodes[0].Start(s.ctx))
+			s.await("each node to lead one shard again", s.balanced)
+			check(s.WaitReady(s.ctx))
 			var slowest time.Duration
 			for _, address := range s.Addresses() {
 				worker := s.dial(s.Admin, client.Config{Addresses: []string{address}})

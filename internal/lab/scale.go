@@ -190,6 +190,9 @@ func (c *cluster) awaitCaughtUp(ctx context.Context, node int) error {
 	var targets map[uint32]uint64
 	return await(ctx, func() (bool, error) {
 		all, err := c.statuses(ctx)
+		if err != nil {
+			return false, context.Cause(ctx) // The lab's connection to the node may not be back yet.
+		}
 		replicas := all[node].GetShards()
 		behind := len(replicas) == 0 || targets == nil || slices.ContainsFunc(replicas, func(s *tampv1.ShardStatus) bool {
 			return s.GetState() <= tampv1.ReplicaState_REPLICA_STATE_RECOVERING || s.GetAppliedIndex() < targets[s.GetShard()]
@@ -200,7 +203,7 @@ func (c *cluster) awaitCaughtUp(ctx context.Context, node int) error {
 				targets[s.GetShard()] = max(targets[s.GetShard()], s.GetAppliedIndex())
 			}
 		}
-		return !behind, err
+		return !behind, nil
 	})
 }
 

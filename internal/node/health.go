@@ -54,7 +54,7 @@ func (n *Node) Unfit() string {
 		}
 	}
 	if !n.Serving() {
-		return "it cannot reach the leader of every shard"
+		return "it reaches the leader of no shard, or of fewer than another node does"
 	}
 	return ""
 }
