@@ -27,7 +27,7 @@ func pebbleOptions(fs vfs.FS, faults chan<- error) *pebble.Options {
 		}
 	}
 	o := &pebble.Options{
-		FS:                 fs,
+		FS:                 orderedMarkers{fs},
 		FormatMajorVersion: pebble.FormatWALSyncChunks, // The first that tells damage from a torn tail.
 		Logger:             pebbleLogger{},
 		EventListener: &pebble.EventListener{
@@ -48,6 +48,31 @@ func pebbleOptions(fs vfs.FS, faults chan<- error) *pebble.Options {
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
+}
+
+// Pebble switches manifests by making the new one, making a marker file that names it and removing the old
+// marker, and syncs the folder only then. orderedMarkers keeps a power cut from saving a later step without an earlier.
+type orderedMarkers struct{ vfs.FS }
+
+func (fs orderedMarkers) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.syncBeforeMarker(name); err != nil {
+		return nil, err
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs orderedMarkers) Remove(name string) error {
+	if err := fs.syncBeforeMarker(name); err != nil {
+		return err
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs orderedMarkers) syncBeforeMarker(name string) error {
+	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
+		return nil
+	}
+	return syncDir(fs.FS, fs.PathDir(name))
 }
 
 // classify sorts a failure to read a Pebble store. Pebble does not mark every kind of damage as
