@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -40,7 +41,7 @@ func (c *jobsListCmd) Run(ctx context.Context, out *console) error {
 		g := newGrid(out.stdout, "TABLE", "JOB", "STATE", "INPUTS", "ATTEMPT", "WORKER", "BUILD", "FAILURES", "LAST FAILURE")
 		for _, j := range list.Jobs {
 			failure := j.LastFailure
-			if j.BadPath != "" {
+			if !strings.Contains(failure, j.BadPath) {
 				failure = "bad file " + j.BadPath + ": " + failure
 			}
 			g.row(j.Table, j.Job.GetId(), enumWord(j.State, "JOB_STATE_"), len(j.Job.GetInputs()), j.Job.GetAttempt(), j.Worker, j.Build, j.Failures, failure)

@@ -204,7 +204,7 @@ func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis) {
 	}
 }
 
-// describeReplicas gives "leader", or with several shards "leader of 2, follower of 4".
+// describeReplicas gives "leader", or with several shards "leader in 2 shards, follower in 4 shards".
 func describeReplicas(node *tampv1.NodeStatus) string {
 	counts := map[tampv1.ReplicaState]int{}
 	for _, shard := range node.Shards {
@@ -216,7 +216,7 @@ func describeReplicas(node *tampv1.NodeStatus) string {
 		if len(node.Shards) == 1 {
 			return word
 		}
-		states = append(states, fmt.Sprintf("%s of %d", word, counts[state]))
+		states = append(states, fmt.Sprintf("%s in %s", word, plural(counts[state], "shard")))
 	}
 	if len(states) == 0 {
 		return "no replica"
