@@ -1,0 +1,78 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and what went wrong.
+Figures here are those of their day. [docs](../README.md#documentation) has the current ones.
+
+## The commit path
+
+| Entry | Question |
+| --- | --- |
+| [Group commit](group-commit.md) | When is a log entry cut, and what goes in it? |
+| [Tables take turns](table-turns.md) | How is a hot table kept from holding up the others? |
+| [Polls and claims](polls-and-claims.md) | How does a job find a waiting slot, and what if its grant is lost? |
+| [Catalog layout](catalog-layout.md) | How are millions of files held in memory? |
+| [Merge policy](merge-policy.md) | Which runs are merged together? |
+| [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
+| [Default shards](default-shards.md) | Why is there one shard for each member? |
+| [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
+| [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
+| [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |
+| [Idle wake-ups](idle-wake-ups.md) | What does an idle coordinator spend its CPU on? |
+
+## Replication
+
+| Entry | Question |
+| --- | --- |
+| [Boot recovery](boot-recovery.md) | How does a member with an old or empty disk rejoin safely? |
+| [Raft without waiting for the leader's disk](raft-without-waiting-for-the-leaders-disk.md) | How is one slow disk kept from slowing a shard? |
+| [Election timers](election-timers.md) | Why does Tamp time its own elections? |
+| [Log layout](log-layout.md) | How is Pebble kept from rewriting the log? |
+| [Power cuts in Pebble](power-cuts-in-pebble.md) | Does the log survive a cut at any sync? |
+| [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
+| [Moving a member](moving-a-member.md) | How does a member change its address? |
+| [Rolling restarts](rolling-restarts.md) | What does a restart cost, and when is a stop safe? |
+
+## Clients and workers
+
+| Entry | Question |
+| --- | --- |
+| [One path for every call](one-path-for-every-call.md) | How do sessions, plain calls and HTTP share their checks? |
+| [Leaving a silent node](leaving-a-silent-node.md) | How is a dead node told from a slow link or a paused client? |
+| [Slots share a frame](slots-share-a-frame.md) | How does a client batch without a timer? |
+| [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
+| [Following changes](following-changes.md) | What does a replica remember for readers that cache a listing? |
+| [The Python client](python-client.md) | Where does a snapshot's schema come from, and what surprised in pyarrow and DuckDB? |
+
+## Files and the store
+
+| Entry | Question |
+| --- | --- |
+| [One merge loop](one-merge-loop.md) | What does it cost for all formats to share a loop? |
+| [Parquet schemas](parquet-schemas.md) | Where does a schema live, if the coordinator opens no file? |
+| [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
+| [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
+| [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
+| [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
+| [Unneeded objects](unneeded-objects.md) | When may an imported object go? |
+| [Retention and wall clocks](retention-and-wall-clocks.md) | How far is a clock trusted to remove data? |
+| [Removing and replacing files](removing-and-replacing-files.md) | How does a bad file leave its table? |
+
+## Operating
+
+| Entry | Question |
+| --- | --- |
+| [Access control](access-control.md) | How are members and clients checked, at no cost for each job? |
+| [Backup holds](backup-holds.md) | How does a backup keep its files? |
+| [Restoring beside the old cluster](restoring-beside-the-old-cluster.md) | Who may delete what, when two clusters share files? |
+| [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
+| [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
+
+## Testing and measuring
+
+| Entry | Question |
+| --- | --- |
+| [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
+| [Planted bugs](planted-bugs.md) | Can the tests fail? |
+| [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
+| [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
+| [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
