@@ -1,0 +1,83 @@
+# The independent audit
+
+Made by a model that wrote none of the code under audit. It is no person's review. Local runs had 16 shared cores, at load averages of 45 to 280.
+
+## What is promised
+
+The twelve [guarantees](../docs/guarantees.md), and these from the other pages, none of which chaos exercises:
+
+| Page | Promise |
+| --- | --- |
+| Data | A follower has what a listing has. Nothing expires early, and nothing expired is listed or written. A retried drop removes nothing more. |
+| Adopting | An import is applied once, in order, and keeps writers out meanwhile. Its objects go only once released. |
+| Backup | A backup has everything acknowledged before it, at one version of each table. It holds its files, and is whole or not offered. |
+| Security | A new credential works at once, and a revoked one ends in about 250 ms, or 10 s on a node that is cut off. Roles hold. |
+
+## Findings
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Reading the client | **A snapshot could be unpinned.** The pin and the listing both went by name. A table dropped and made again between them was listed under the old one's pin. | A lease names its table's id. Go pins again, and Python raises an error. |
+| Simulator, seed 702840 | **A deposed leader could store an expired backup again.** The tidying took it for lost history, so it was offered for ever while its files were deleted. A test of the real keeper showed the same. | The keeper asks a quorum before it uploads and before it marks. A freeze inside those requests can still do it, and the page says so. |
+| Simulator, seed 700791 | The checker blamed a drop for a run that was listed after it. Here that was a false alarm, but it also excused a real loss, as a new test shows. | Such a drop explains nothing. |
+| An earlier planted bug | Chaos missed a leader that reads without ReadIndex. A woken leader hears of its successor at once, and a read that waited for it dates from before that successor. | `freeze` wakes it to fresh reads first. With the bug planted, 30 s of `freeze` gave 16 violations and 30 s of `pause` none; three of three mixed runs caught it, not all through `freeze`. |
+| Reading the guarantees | "Safety never depends on a clock" was too strong: leases and the delete delay trust a monotonic one. Promises 7 and 9 lacked conditions, and a secured cluster also needs shard 0. | Stated. |
+
+The simulator's two came from the first 3,000 fresh seeds. Its last recorded long run was from before backups and removals. After the fixes, seeds 700001 to 718000 passed.
+
+No test aimed at throttling for a long log, a pin's maximum age, growth under churn, a loop that stands still, many tables in one entry, or a restored group's birth.
+Each has one now, and none found a fault.
+
+## Chaos
+
+60 s each, fresh seeds, 500 jobs/s offered, time bounds on. **None reached 500**; the cluster or the store is down for part of each run. None had a violation or lost a healthy lease.
+All eight ran before the fix to backups, which chaos does not make.
+
+| Replicas | Shards | 10 inputs, load 85 to 280: seed | Jobs/s | 4 inputs, load 45 to 81: seed | Jobs/s | Acknowledged |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 3945628541 | 190 | 1837707585 | 439 | 55,195 |
+| 3 | 3 | 4259359145 | 87 | 4290218605 | 459 | 62,968 |
+| 5 | 1 | 2263472991 | 130 | 4156376792 | 336 | 62,023 |
+| 5 | 3 | 1647838547 | 109 | 3457618776 | 471 | 59,955 |
+
+## A second recorder
+
+It uses the public client on a secured cluster with real files, and ends by losing every disk and restoring. Its 42 rules share no code with `internal/check`, and it is kept outside the repository.
+Six runs on 3 and 5 nodes had 90 faults, 49,534 writes, 128,583 reads, 2,760 import calls, 1,280 drops, 143 backups and 394 revocations, and broke no rule. The last use of a revoked
+credential was 0.25 s after its revocation in a calm, and 0.37 s under faults. No run revoked one just as a node was cut off, so the 10 s bound was not approached.
+
+Three bugs planted together were each caught: backups that hold nothing, a follower that keeps a replaced run, and a cutoff 2 s ahead.
+
+## Separate machines
+
+Virtual machines: coordinators of one core, 3 shards, a syncing store, 4 inputs a job. Power loss dropped unsynced writes. Rates were kept low for those cores. These runs also came before the fixes.
+
+| Replicas | Faults | Acknowledged | Jobs/s | Violations |
+| --- | --- | --- | --- | --- |
+| 3 | Power loss of one, of all (with and without the markers) and of the store; a partition and a one-way one; 20 disk operations a second; clocks 2 hours ahead and behind; a rolling restart | 18,425 | 98 of 100 | 0 |
+| 5 | Power loss of two and of all; a partition of two; that disk; a clock; a destroyed machine, and a reboot while it was gone | 15,045 | 59 of 60 | "no recovery" |
+| 3 | The same, where it hit these three | 5,012 | 20 of 20 | "no recovery" |
+
+**The last two runs are incomplete.** We allowed too little time: the new machine took 162 s to exist, and chaos had given up 44 s before, without its last read of every row. What they had recorded broke nothing else.
+The new member then recovered by itself. Through it, all 36 tables had every acknowledged version; `tamp verify` found no file missing; and a short new run passed on both clusters.
+
+One failed machine stalled commits for at most 699 ms. Power loss of all, for about 2 s, stalled them for 2.6 to 3.7 s. The rolling restart's slowest commit took 117 ms, against 60 ms in a calm.
+
+## Tests that were changed after they failed
+
+| Change | Judgement |
+| --- | --- |
+| "Healthy lease lost" counts from the poll, or 1 s before the grant was read | Right. It excuses up to 1 s more beside an outage or the worker's own pause, which a history cannot tell apart. |
+| "Already committed" may answer a copy with other drops | As strict: it needs a sound copy with the same outputs, and a bad one that hears "committed" still fails. |
+| The simulator skips a quarantine's ten minutes | It jumps again and again, so it does not bound that wait. The dispatcher's own test does. |
+| Overrides, and replaced runs, are demanded of narrow runs; votes have their own mix | As strict. The general seeds still check whatever they reach. |
+| Imported runs can be cut; the other excuses for cuts | Right, but for the hole above. |
+| The simulated keeper always resumes | Right: every real leader runs one. |
+| The race run starts fewer clusters at once | No assertion changed, but it is a lighter load. Leases lost on starved cores were not investigated. |
+| Slips in tests and benchmarks: patterns, ports, sums, set-ups, a probe's clean-up | No limit or assertion is looser. Some were judged from their authors' account alone. |
+
+## The birth rule
+
+A group is born if every member has replied, one has been through init, and no log ends past term 0. It used to need empty logs. No leader has term 0, so the only position that this adds is a restore's snapshot.
+A committed entry is on a majority, so with at most a minority lost some reply shows a later term. A member without the snapshot must copy it before it starts, and restoring again over two lost disks waits for an
+override. `TestARestoredGroupIsBornOnceFromItsBackup` shows both. It is as safe as before.
