@@ -74,5 +74,6 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
+| [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
