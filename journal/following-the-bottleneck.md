@@ -1,4 +1,4 @@
-# From a tie with PostgreSQL to nearly three times its rate
+# From a tie with PostgreSQL to more than twice its rate
 
 **Problem.** The first whole system already had the prototype's known leads built in: one durable round trip a job,
 packed records, batched messages. It did 29,600 jobs/s on `commit`, where batched PostgreSQL did 25,000 to 36,000.
