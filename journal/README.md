@@ -16,6 +16,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
+| [Twenty million files](big-state.md) | What broke at the design tier's full size? |
 | [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |
 | [Idle wake-ups](idle-wake-ups.md) | What does an idle coordinator spend its CPU on? |
 
@@ -28,6 +29,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Election timers](election-timers.md) | Why does Tamp time its own elections? |
 | [Log layout](log-layout.md) | How is Pebble kept from rewriting the log? |
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Does the log survive a cut at any sync? |
+| [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
 | [Rolling restarts](rolling-restarts.md) | What does a restart cost, and when is a stop safe? |
