@@ -99,7 +99,7 @@ func TestPowerCutKeepsEveryFinishedWriteAndNoPartOfAnother(t *testing.T) {
 			var midWrite *vfs.MemFS
 			cut := vfs.CrashCloneCfg{UnsyncedDataPercent: m.random.IntN(101), RNG: rand.New(rand.NewPCG(seed, 1))}
 			running := disk
-			log := openLog(t, folderOn(errorfs.Wrap(running, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			log := openLog(t, folderOn(inject(running, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && armed.CompareAndSwap(true, false) {
 					midWrite = running.CrashClone(cut)
 				}
@@ -129,7 +129,7 @@ func appendWrite(index uint64, data []byte) *replica.Write {
 }
 
 func failing(fs vfs.FS, on *atomic.Bool, kind errorfs.OpKind, suffix string) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return inject(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if on.Load() && op.Kind == kind && strings.HasSuffix(op.Path, suffix) {
 			return syscall.ENOSPC
 		}

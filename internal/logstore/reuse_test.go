@@ -1,3 +1,6 @@
+// These copy gigabytes, which takes minutes under the race detector.
+//go:build !race
+
 package logstore
 
 import (
@@ -27,7 +30,7 @@ func TestPowerCutsSpareReusedFilesAndWritesLargerThanAMemtable(t *testing.T) {
 		var cut *vfs.MemFS
 		before, after, syncs := stored, stored, random.IntN([]int{10, 120}[life%2])
 		config := vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))}
-		log := openLog(t, folderOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		log := openLog(t, folderOn(inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -86,7 +89,7 @@ func TestPowerCutDuringABootLosesNothing(t *testing.T) {
 	var mu sync.Mutex
 	var cuts []*vfs.MemFS
 	random := rand.New(rand.NewPCG(1, 0))
-	_, err := readLog(folderOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	_, err := readLog(folderOn(inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := 0; i < 16 && op.Kind == errorfs.OpFileSync; i++ {
@@ -99,5 +102,22 @@ func TestPowerCutDuringABootLosesNothing(t *testing.T) {
 		if got, err := readLog(folderOn(cut)); err != nil || !sameBoot(got, want) {
 			t.Fatalf("cut %d of %d: %v", i, len(cuts), err)
 		}
+	}
+}
+
+func TestInjectedFaultsReachAReusedFile(t *testing.T) {
+	fs := inject(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	f, err := fs.Create("old", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	must(t, f.Close())
+	f, err = fs.ReuseForWrite("old", "new", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	if err := errors.Join(f.SyncData(), f.Close()); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("the sync gave %v", err)
 	}
 }
