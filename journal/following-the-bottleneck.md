@@ -51,3 +51,10 @@ Nothing is saturated: about 11 of the 16 cores are busy. With 600 slots in a clo
 which is two entry periods and six network hops. The profile is flat: the apply, three times over, is a third of the coordinators' CPU, and
 system calls, allocation and the scheduler are most of the rest. On 2 cores the same job costs the coordinators 54 to 66 µs, against 110 on 16,
 so about half of the cost is waking and moving between cores.
+
+## A gain that blinded a test
+
+After the memtables shrank, adding 4 ms to every sync changed nothing: 78,800 jobs/s. That was too good. The delay is injected with Pebble's
+`errorfs`, which does not wrap a file that it reuses, so it had stopped applying after a log's first few megabytes. The slow-disk faults of the
+chaos runs and the power cuts of one test had gone soft with it. Only a figure that should have moved gave it away. The injector now wraps
+reused files, and a test says so.
