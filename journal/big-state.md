@@ -42,3 +42,17 @@ A backup still freezes in one step, since it must name one entry.
 
 Snapshots are still whole. They are due when the log has grown by half the last one, so their cost follows the log and not the state.
 The price is that log in memory. Incremental snapshots were not built.
+
+## The soak
+
+[Its figures](../docs/scaling.md#the-design-tier) level off, and miss twice. Four windows passed 250 ms. Two came while our own tests ran on the same cores; we did not trace the others.
+The shared disk was too full for it, so it ran in memory, and no full-size run on a disk has met the p99 target.
+
+The 5 s stall in the catch-up is ours, and is not fixed. We had put the earlier ones down to the machine. The logs show the copy causing no election at all, and then
+shard 2 going back to the recovered node 11 s after it had the log; the lab saw that node catch up only 10 s later. Raft's progress tells a leader what is stored, not what is applied.
+A follower should report that too, and a leader should wait for it before it rebalances.
+
+## Separate machines
+
+We asked twice for machines, first 22 and then 5, and none could be started. So the curve for 3, 6 and 9 coordinators, one shard against three on
+separate machines, and the burst across three zones with a power cut were not run. Nine processes on one machine would only have measured that machine.
