@@ -48,9 +48,9 @@ The price is that log in memory. Incremental snapshots were not built.
 [Its figures](../docs/scaling.md#the-design-tier) level off, and miss twice. Four windows passed 250 ms. Two came while our own tests ran on the same cores; we did not trace the others.
 The shared disk was too full for it, so it ran in memory, and no full-size run on a disk has met the p99 target.
 
-The 5 s stall in the catch-up is ours, and is not fixed. We had put the earlier ones down to the machine. The logs show the copy causing no election at all, and then
+The 5 s stall in the catch-up is ours. We had put the earlier ones down to the machine. The logs show the copy causing no election at all, and then
 shard 2 going back to the recovered node 11 s after it had the log; the lab saw that node catch up only 10 s later. Raft's progress tells a leader what is stored, not what is applied.
-A follower should report that too, and a leader should wait for it before it rebalances.
+A follower now says when it has over 4 MiB to apply, and a leader does not rebalance to it until that ends. A replica test shows it; the full-size run was not repeated.
 
 ## Separate machines
 

@@ -15,6 +15,9 @@ const (
 // maxApplyBytes bounds one call of Apply, so that heartbeats go out during a long replay.
 const maxApplyBytes = 256 << 10
 
+// A member with more than this to apply would keep its shard waiting if it took over.
+const replayingBytes = 4 << 20
+
 // applier is the machine's place in the log.
 type applier struct {
 	index uint64
@@ -39,6 +42,11 @@ func (r *Replica) propose(data []byte) bool {
 	err := r.raft.Propose(data)
 	r.drain()
 	return err == nil
+}
+
+func (r *Replica) replaying() bool {
+	a, last := &r.applier, r.log.last().Index
+	return a.restoring || (a.index < last && r.log.bytesThrough(last)-r.log.bytesThrough(a.index) > replayingBytes)
 }
 
 func (r *Replica) machineLeads() bool { return r.leads() && r.applier.leading == r.log.term }

@@ -154,7 +154,8 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.
-// It does nothing if that member is silent or far behind. Status shows the result.
+// It does nothing if that member is silent or far behind or, if it was named, has much to apply.
+// Status shows the result.
 func (r *Replica) TransferLeadership(to uint64) {
 	if !r.leads() {
 		return
@@ -162,7 +163,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 	var best, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		p := r.peer(id)
-		if p == nil || to != 0 && to != id || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
+		if p == nil || to != 0 && (to != id || p.replaying) || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
 			return
 		}
 		if progress.Match > bestMatch {

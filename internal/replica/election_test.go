@@ -107,6 +107,22 @@ func TestLeadershipMovesOnRequest(t *testing.T) {
 	w.require(t, w.longestGap(time.Second) < 100*ms && w.leader().id == 2, "the member that keeps up did not take over")
 }
 
+func TestLeadershipWaitsForAMemberToApplyWhatItHolds(t *testing.T) {
+	w := running(t, 1, 3)
+	leader, slow := w.leader(), w.follower()
+	slow.applyStalled = true
+	w.entryBytes = 64 << 10
+	w.run(3 * time.Second)
+	w.entryBytes = 8
+	transfer := func() { leader.deliver(func() { leader.replica.TransferLeadership(slow.id) }) }
+	transfer()
+	w.require(t, w.longestGap(time.Second) < 100*ms && w.leader() == leader, "a member that could not serve took over")
+	slow.applyStalled = false
+	w.run(time.Second)
+	transfer()
+	w.require(t, w.longestGap(time.Second) < 100*ms && w.leader() == slow, "the member did not take over once it had caught up")
+}
+
 func TestALeaderWithAStalledDiskGoesOnCommittingAndHandsOver(t *testing.T) {
 	w := running(t, 1, 3)
 	old := w.leader()

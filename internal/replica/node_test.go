@@ -17,11 +17,12 @@ import (
 
 // node is one member's driver and Env.
 type node struct {
-	world    *world
-	id       uint64
-	disk     fakeDisk
-	marker   *wire.SyncMarker
-	syncTime time.Duration
+	applyStalled bool
+	world        *world
+	id           uint64
+	disk         fakeDisk
+	marker       *wire.SyncMarker
+	syncTime     time.Duration
 	// Nothing is synced until stalledUntil, and nothing at all happens until pausedUntil.
 	stalledUntil, pausedUntil time.Duration
 	// lost is set from a loss of state until a recovery has been stored.
@@ -146,7 +147,7 @@ func (n *node) step() {
 	if n.world.weaken != nil {
 		n.world.weaken(n)
 	}
-	if n.replica.Apply() {
+	if !n.applyStalled && n.replica.Apply() {
 		n.later(0, func() {})
 	}
 	n.replica.Flush(n.world.now)

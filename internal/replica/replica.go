@@ -52,6 +52,8 @@ type peer struct {
 	place int
 	// owed says that a Hello awaits its Standing.
 	owed bool
+	// replaying is from the peer's latest message.
+	replaying bool
 	// trusted is the peer's life that this member's override covered.
 	trusted *wire.Life
 	// barrier was proposed after a Hello from the peer's latest life.
@@ -129,6 +131,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	if p == nil || !r.admit(p, m) {
 		return
 	}
+	p.replaying = m.GetReplaying()
 	switch body := m.GetBody().(type) {
 	case *wire.ReplicaMessage_Raft:
 		r.receiveRaft(p, body.Raft)
@@ -200,7 +203,7 @@ func (r *Replica) peer(id uint64) *peer {
 
 // address binds a message to the two lives as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
-	m.From, m.To = r.lives[r.self], r.lives[p.place]
+	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying()
 	return envelope{to: p.id, message: m}
 }
 

@@ -498,7 +498,9 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Fetched
 	//	*ReplicaMessage_Hold
 	//	*ReplicaMessage_Resign
-	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
+	Body isReplicaMessage_Body `protobuf_oneof:"body"`
+	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
+	Replaying     bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *ReplicaMessage) GetResign() *Resign {
 		}
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetReplaying() bool {
+	if x != nil {
+		return x.Replaying
+	}
+	return false
 }
 
 type isReplicaMessage_Body interface {
@@ -1171,7 +1180,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x97\x03\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb5\x03\n" +
 	"\x0eReplicaMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.tamp.wire.LifeR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.tamp.wire.LifeR\x02to\x12,\n" +
@@ -1181,7 +1190,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x06 \x01(\v2\x10.tamp.wire.FetchH\x00R\x05fetch\x12.\n" +
 	"\afetched\x18\a \x01(\v2\x12.tamp.wire.FetchedH\x00R\afetched\x12%\n" +
 	"\x04hold\x18\b \x01(\v2\x0f.tamp.wire.HoldH\x00R\x04hold\x12+\n" +
-	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resignB\x06\n" +
+	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12\x1c\n" +
+	"\treplaying\x18\n" +
+	" \x01(\bR\treplayingB\x06\n" +
 	"\x04body\"\xb1\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
