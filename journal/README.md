@@ -12,6 +12,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Polls and claims](polls-and-claims.md) | How does a job find a waiting slot, and what if its grant is lost? |
 | [Catalog layout](catalog-layout.md) | How are millions of files held in memory? |
 | [Merge policy](merge-policy.md) | Which runs are merged together? |
+| [The baseline](baseline.md) | What did the first whole system measure? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |

@@ -68,7 +68,9 @@ and trust only large ratios. CPU for each job is the steadiest column. None of t
   We expected it to win on latency with slow syncs, since a result need not wait for the entry in flight. It did not show: the disk also has one write in flight.
 - **A 50 ms window** caps 600 slots at 12,000 jobs/s, and adds itself three times to a job's start.
 - **Short windows win something.** Flat out, 1 ms was faster than no window in four rounds of six, by 26 to 44%, and slower in two, by 9 and 17%.
-  It needed a fifth fewer syncs, but CPU a job differed little, so the load may explain it. That deserves a run on a quiet machine.
+  It needed a fifth fewer syncs, but CPU a job differed little, so the load may explain it.
+  On a quiet machine the gain all but vanished (`eb6d945`, 16 cores, `commit --shards 3 --jobs 250000`, alternating): 81,694 / 81,719 / 84,698 jobs/s with 1 ms
+  against 71,322 / 81,141 / 81,781 with none, and a p99 of 16.4 / 16.3 / 15.4 ms against 19.8 / 15.7 / 15.0.
   At 500 jobs/s, 5 ms cut syncs from up to 1.15 a job to 0.3, and saved a third of the CPU in the quietest round, for twice the commit p50.
 
 **What no window costs.** At low rates nearly every job pays for a sync of its own, and on a fast idle disk for two.
