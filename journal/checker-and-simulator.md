@@ -48,3 +48,5 @@ Each seed turns on about half the kinds of fault, so that one kind is not always
 
 The first try, at 49fab96, was stopped after seeds 1 to 55,000, since seed 40107 had found the dispatcher's bug. The second, at 04c5676 with the fix, ran
 55,000 seeds (1 to 10,000 and 55,001 to 100,000) in 60 CPU-minutes, and none failed. `docs/testing.md` has what they reached.
+
+A run of seeds 1 to 100,000 at 6959379 hit a time limit of 330 s, after 137 CPU-minutes on 32 cores, and its output was lost. It shows nothing either way.
