@@ -51,7 +51,7 @@ func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
 	}
 	first := begin()
 	verdict(first)
-	churn(t, c, 1000)
+	churn(t, c, 3000)
 	emptyTable(c)
 	c.Apply(&wire.Entry{TimeMs: c.timeMs + 11_000})
 	c = reloaded(t, c)
