@@ -73,7 +73,7 @@ One failed machine stalled commits for at most 699 ms. Power loss of all, for ab
 | Overrides, and replaced runs, are demanded of narrow runs; votes have their own mix | As strict. The general seeds still check whatever they reach. |
 | Imported runs can be cut; the other excuses for cuts | Right, but for the hole above. |
 | The simulated keeper always resumes | Right: every real leader runs one. |
-| The race run starts fewer clusters at once | No assertion changed, but it is a lighter load. Leases lost on starved cores were not investigated. |
+| The race run starts fewer clusters at once | No assertion changed, but it is a lighter load. The second audit, below, looked into the leases lost on starved cores. |
 | Slips in tests and benchmarks: patterns, ports, sums, set-ups, a probe's clean-up | No limit or assertion is looser. Some were judged from their authors' account alone. |
 
 ## The birth rule
@@ -81,3 +81,64 @@ One failed machine stalled commits for at most 699 ms. Power loss of all, for ab
 A group is born if every member has replied, one has been through init, and no log ends past term 0. It used to need empty logs. No leader has term 0, so the only position that this adds is a restore's snapshot.
 A committed entry is on a majority, so with at most a minority lost some reply shows a later term. A member without the snapshot must copy it before it starts, and restoring again over two lost disks waits for an
 override. `TestARestoredGroupIsBornOnceFromItsBackup` shows both. It is as safe as before.
+
+## The second audit, after the last fixes
+
+Made by another model that wrote none of the code, and again no person's review. It began at c86c5e8. Two later commits changed the program: f9088b1 let the test-only sync delay
+reach reused files, and 4372ec0 stopped a leader from rebalancing to a member with much to apply. Chaos, the recorder and the simulator were each run again on 4372ec0. Load averages were 30 to 110.
+
+### Separate machines: not repeated
+
+No machines could be had: a request for nine was turned away, and so was one for seven, ten minutes later. **So the final code has never run on separate machines, no run there has had
+500 jobs/s, and none with a destroyed machine has reached its last read of every row.** The runs above are the only evidence from real power loss and real clock jumps.
+Chaos's wiped disks and the simulator's power cuts cover some of that ground, on one machine.
+
+### Chaos at the default load
+
+60 s, fresh seeds, 500 jobs/s offered, 10 inputs, time bounds on. No run had a violation or lost a healthy lease, and none was left out. The p99 includes the outages.
+
+| Commit | Cores | Replicas | Shards | Seed | Faults | Acknowledged | Jobs/s | Commit p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c86c5e8 | 16 | 3 | 3 | 397072233 | 33 | 55,338 | 394 | 2.6 s |
+| c86c5e8 | 16 | 5 | 5 | 3339195996 | 37 | 61,219 | 428 | 2.3 s |
+| c86c5e8 | 16 | 3 | 1 | 2276736302 | 36 | 64,078 | 476 | 2.5 s |
+| 5bfb39b | 32 | 3 | 3 | 659923016 | 30 | 72,123 | 479 | 2.3 s |
+| 5bfb39b | 32 | 5 | 5 | 1174066490 | 40 | 61,374 | 481 | 2.7 s |
+| 4372ec0 | 16 | 3 | 3 | 3926157949 | 36 | 58,369 | 454 | 2.5 s |
+| 4372ec0 | 16 | 5 | 5 | 4036324654 | 35 | 58,083 | 469 | 1.6 s |
+
+**None averaged 500.** With only the collector's faults, the same load gave 492 and a p99 of 29 ms, so 16 cores can carry it. In the first three runs the slow disks were weaker than stated,
+as in any run between b09a4a3 and f9088b1.
+
+### Other checks
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| Simulator, seeds 810001 to 816000 | c86c5e8 | None failed |
+| Simulator, seeds 820001 to 826000 | 4372ec0 | None failed |
+| The second recorder, three runs | c86c5e8 | 46 faults, 30,221 writes, 74,048 reads; none of 42 rules broken |
+| The second recorder, two runs | 4372ec0 | 35 faults, 29,848 writes, 72,777 reads; none broken |
+| `bench overload --victim all`, with the mended delay | 5bfb39b | Goodput was 0.97 of 10,114 jobs/s, and nothing was redone |
+
+### Tests that were changed since the first audit
+
+| Change | Judgement |
+| --- | --- |
+| A drop no longer explains a run that was listed after it | Stricter: it only removes an excuse. With the old checker put back, both new histories fail. |
+| The simulated keeper saves no backup that has ended | The check is unchanged, and the real keeper's new test fails without its fix. But the model asks and saves in one step, so it can never show the freeze that the backup page admits. |
+| The replay test lets the verdict memory pass | Right, but the same commit cut its churn from 3,000 to 1,000 and did not say so. It passes with 3,000, which is restored. |
+| The lab takes a failed status as "not caught up" | As strict: the clock runs on, under the same limit. |
+| The log's tests inject faults on reused files too | Stricter. The tests of reuse no longer run under the race detector, but still run without it. |
+
+### Leases lost under the race detector
+
+The original logs were not found, so we starved race-detector builds of f59b9fb on purpose, each on one core. None reported a race.
+
+| What was starved | Leases lost | Rules broken |
+| --- | --- | --- |
+| The lab's 13 scenarios at once | Yes: five ended on a late ingest, three on no answer, and one on a missing input | They keep no history |
+| Chaos, with its coordinators, beside 100 busy loops | None, through a stall of 23 s | Only time bounds |
+| Only chaos's clients, beside 200 busy loops | 64 late verdicts | Only time bounds; no lease ended early |
+
+So starved clients lose leases, and starved coordinators took none away. The guarantees now say so. Two things are inferred, not shown. The last run counted 16 results as "made late", but a history times a result
+from when the client library took it, and these starved clients took up to 4.6 s over a commit. The missing input probably belonged to an ingest whose lease had ended, and was collected a second later.
