@@ -180,15 +180,9 @@ func (w *world) leader() *node {
 	return best
 }
 
-// follower returns a running node other than the given ones.
-func (w *world) follower(not ...*node) *node {
-next:
+// follower returns a running follower.
+func (w *world) follower() *node {
 	for _, n := range w.nodes {
-		for _, other := range not {
-			if n == other {
-				continue next
-			}
-		}
 		if n.up() && n.replica.Status().State == tampv1.ReplicaState_REPLICA_STATE_FOLLOWER {
 			return n
 		}
