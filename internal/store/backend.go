@@ -19,13 +19,13 @@ import (
 	"github.com/versity/versitygw/s3response"
 )
 
-// backend replaces the calls of versitygw's that make or remove an object.
+// backend replaces the calls of versitygw's that make, list or remove objects.
 type backend struct {
 	*posix.Posix
 	folders *folders
 	sync    bool
-	// syncing bounds the threads that wait for the disk.
-	syncing chan struct{}
+	// These bound the threads that wait for the disk.
+	syncing, listing chan struct{}
 	// naming, by the hash of a path, keeps an object from appearing between a PUT's look for it and that PUT's link.
 	naming [1024]sync.Mutex
 	seed   maphash.Seed
@@ -37,6 +37,7 @@ func newBackend(files *posix.Posix, synced bool) *backend {
 		folders: newFolders(),
 		sync:    synced,
 		syncing: make(chan struct{}, maxDiskCalls),
+		listing: make(chan struct{}, maxDiskCalls),
 		seed:    maphash.MakeSeed(),
 	}
 }
@@ -179,7 +180,7 @@ func unlink(bucket, key *string) (path string, err error) {
 	if err = syscall.Unlink(path); err == nil {
 		return path, nil
 	}
-	if info, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) || errors.Is(statErr, syscall.ENOTDIR) || statErr == nil && info.IsDir() {
+	if info, statErr := os.Lstat(path); gone(statErr) || statErr == nil && info.IsDir() {
 		return path, nil
 	}
 	return "", err
@@ -189,7 +190,7 @@ func unlink(bucket, key *string) (path string, err error) {
 // would give them the name of another key, of a folder, or of something outside the bucket.
 func objectPath(bucket, key *string) (string, error) {
 	path := aws.ToString(bucket) + "/" + aws.ToString(key)
-	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") {
+	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || overwriting.MatchString(filepath.Base(path)) {
 		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	return filepath.FromSlash(path), nil
