@@ -98,7 +98,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.Float64Var(&c.zipf, "zipf", c.zipf, "Zipf exponent of the choice of tables; 0 is even")
 	f.IntVar(&c.fanIn, "fan-in", c.fanIn, "inputs of a job")
 	f.IntVar(&c.runsPerIngest, "runs-per-ingest", 0, "runs in each ingest (default: all those of a job)")
-	f.IntVar(&c.writers, "writers", 0, "most ingests in flight (default: twice --slots)")
+	f.IntVar(&c.writers, "writers", c.writers, "most ingests in flight; 0 is twice --slots")
 	f.Float64Var(&c.listings, "listings", c.listings, "listings due each second, in an open loop")
 	f.IntVar(&c.listCells, "list-cells", c.listCells, "cells in each listing; 0 is the whole table")
 

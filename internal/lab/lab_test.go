@@ -142,3 +142,11 @@ func TestBadFlagsAreRefusedWithTheirCause(t *testing.T) {
 		}
 	}
 }
+
+func TestWritersComeFromTheFlagThenTheScenarioThenTheSlots(t *testing.T) {
+	for args, want := range map[string]int{"overload --writers 7": 7, "overload": 4000, "cycle --slots 30": 60} {
+		if c, err := parseConfig(strings.Fields(args), io.Discard); err != nil || c.writers != want {
+			t.Errorf("%s: got %d writers and %v, want %d", args, c.writers, err, want)
+		}
+	}
+}

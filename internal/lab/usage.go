@@ -127,6 +127,7 @@ type point struct {
 	Seconds      float64 `json:"s"`
 	Results      uint64  `json:"results"`
 	CommitP99    float64 `json:"commit_p99_ms"`
+	CommitMax    float64 `json:"commit_max_ms"`
 	LiveHeapMiB  uint64  `json:"live_heap_mib"`
 	PeakRSSMiB   uint64  `json:"peak_rss_mib"`
 	DiskMiB      uint64  `json:"disk_mib,omitempty"`
@@ -149,13 +150,14 @@ func (b *bench) sample(ctx context.Context, over <-chan struct{}, began time.Tim
 		brief, cancel := context.WithTimeout(ctx, min(b.window/2, time.Second))
 		all, _ := b.cluster.statuses(brief)
 		cancel()
+		took := commits.latency()
 		p := point{
-			Seconds: round(at.Seconds()), Results: commits.count(), CommitP99: commits.latency().P99,
+			Seconds: round(at.Seconds()), Results: commits.count(), CommitP99: took.P99, CommitMax: took.Max,
 			LiveHeapMiB: most(all, liveHeap) >> 20, PeakRSSMiB: most(all, peakRSS) >> 20, DiskMiB: b.cluster.diskBytes() >> 20,
 			Files: total(all, liveFiles), GarbageFiles: total(all, garbageFiles),
 		}
 		series = append(series, p)
-		b.sayf("%d jobs so far; in this window, commit p99 is %.1f ms; heap %d MiB", b.tally.jobs.Load(), p.CommitP99, p.LiveHeapMiB)
+		b.sayf("%d jobs so far; in this window, commit p99 is %.1f ms and the slowest %.1f; heap %d MiB", b.tally.jobs.Load(), p.CommitP99, p.CommitMax, p.LiveHeapMiB)
 	}
 	return series
 }
