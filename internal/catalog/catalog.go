@@ -73,6 +73,7 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
+	unheard        bool   // Nobody reads the outcomes of the entry being applied.
 	runs, newRuns  []Run  // Scratch.
 	buf            []byte // Scratch.
 }
@@ -124,6 +125,13 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 		c.openHolds()
 	}
 	return outcomes
+}
+
+// Replay is Apply for a replica that answers nobody. It spares the making of the commonest outcomes.
+func (c *Catalog) Replay(e *wire.Entry) {
+	c.unheard = true
+	c.Apply(e)
+	c.unheard = false
 }
 
 func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {

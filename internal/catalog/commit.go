@@ -32,6 +32,9 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return fault
 	}
 	c.closeLease(l, committedVerdict(l.table.version, result.GetFingerprint()))
+	if c.unheard {
+		return nil
+	}
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_COMMITTED, l.table.version, "")
 }
 
@@ -73,7 +76,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 	c.buf = c.buf[:0]
 	for run := range eachRun(packed) {
 		if len(c.buf) > 0 && run.Cell != s.Cell {
-			c.replaceRuns(t, s, c.buf)
+			c.replaceRuns(t, s, size{}, c.buf)
 			c.buf = c.buf[:0]
 		}
 		if t.lastPosition++; len(c.buf) == 0 {
@@ -83,7 +86,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 		c.buf = appendPlaced(c.buf, run, s.last(), from, noBuild)
 	}
 	if len(c.buf) > 0 {
-		c.replaceRuns(t, s, c.buf)
+		c.replaceRuns(t, s, size{}, c.buf)
 	}
 	c.totals.IngestedBytes += t.size.bytes - before
 }
@@ -118,9 +121,9 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 			c.buf = appendPlaced(c.buf, run, output, from, c.numberBuild(t, j.build))
 		}
 	}
-	for _, s := range j.spans {
-		c.replaceRuns(t, s, c.buf)
-		c.buf = c.buf[:0]
+	c.replaceRuns(t, j.spans[0], in.size, c.buf)
+	for _, s := range j.spans[1:] {
+		c.replaceRuns(t, s, size{}, nil) // Counted with the first.
 	}
 	c.totals.CommittedJobs++
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)

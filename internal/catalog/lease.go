@@ -73,6 +73,9 @@ func (c *Catalog) openLease(l *lease) *wire.Outcome {
 	l.durationMs = int64(c.settings.GetLeaseMs())
 	l.deadlineMs, l.progressMs = c.timeMs+l.durationMs, c.timeMs
 	c.addLease(l)
+	if c.unheard {
+		return nil
+	}
 	return c.describeLease(l)
 }
 

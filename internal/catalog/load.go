@@ -76,7 +76,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.producers.Set(p.GetName(), p.GetSequence())
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
-		t.runs.pages.Load(newPage(string(data)))
+		t.runs.pages.Load(newPage(string(data), len(data)))
 	}
 	if err := t.checkOrder(); err != nil {
 		return err

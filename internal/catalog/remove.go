@@ -60,8 +60,9 @@ func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
 	var packed []byte
 	flush := func() {
 		if len(packed) > 0 {
-			c.discard(t, string(packed), Place{}, origin{})
-			c.replaceRuns(t, s, nil)
+			runs := string(packed)
+			c.discard(t, runs, Place{}, origin{})
+			c.replaceRuns(t, s, sumRuns(runs).size, nil)
 			packed = packed[:0]
 		}
 	}
@@ -114,7 +115,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 			rest = appendPlaced(nil, shorter, run.Place, from, build)
 		}
 	}
-	c.replaceRuns(t, run.Span(), rest)
+	c.replaceRuns(t, run.Span(), sumRuns(run.record).size, rest)
 	// The run may have held the only hint of those beside it.
 	c.observer.Freed(t, t.runs.around(run.Span(), 2, nil))
 	return nil
@@ -177,14 +178,15 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 		return invalid("%q is in no quarantined run of this table", req.GetReplaces())
 	}
 	j := t.jobList[i]
-	if fault := checkConservation(j, new(sumRuns(j.inputs)), &out, nil); fault != nil {
+	in := sumRuns(j.inputs)
+	if fault := checkConservation(j, &in, &out, nil); fault != nil {
 		return fault
 	}
 	c.cancel(j)
 	at := j.spans[0].first()
 	c.discard(t, j.inputs, at, from)
 	for run := range eachRun(req.GetRuns()) {
-		c.replaceRuns(t, j.spans[0], appendPlaced(nil, run, at, from, noBuild))
+		c.replaceRuns(t, j.spans[0], in.size, appendPlaced(nil, run, at, from, noBuild))
 	}
 	return nil
 }

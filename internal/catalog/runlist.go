@@ -20,9 +20,10 @@ type page struct {
 	data string
 }
 
-func newPage(data string) page {
+// newPage needs the length of a suffix that starts with a record, to find the last one.
+func newPage(data string, suffix int) page {
 	var last reader
-	for rest := data; rest != ""; rest = rest[len(last.s):] {
+	for rest := data[len(data)-suffix:]; rest != ""; rest = rest[len(last.s):] {
 		last = firstRecord(rest)
 	}
 	return page{last.place(), data}
@@ -59,6 +60,9 @@ func (p *page) from(at Place) string {
 	return cutAt(p.data, &at, appendCell(make([]byte, 0, 64), at.Cell))
 }
 
+// before returns what precedes a suffix of the page.
+func (p *page) before(suffix string) string { return p.data[:len(p.data)-len(suffix)] }
+
 // A runList holds a table's live runs, as a copy-on-write tree of pages.
 type runList struct {
 	pages *btree.BTreeG[page]
@@ -92,20 +96,19 @@ func (l *runList) from(at Place) func(yield func(*Run) bool) {
 // A cellScan gathers one cell's runs from pages.
 type cellScan struct {
 	Span
-	key         []byte // The cell, packed.
 	runs        []Run
 	room        int // How many more runs to take after the span.
 	sawPrevious bool
 }
 
-// add takes the cell's runs from a page, and reports whether the next page may have more.
-func (c *cellScan) add(p *page) bool {
+// add takes the runs of the cell, whose packed form is key, from a page. It reports whether the next page may have more.
+func (c *cellScan) add(p *page, key []byte) bool {
 	prefetch(p.data[:min(len(p.data), maxPageBytes)])
 	sawCell := false
 	for rest := p.data; rest != ""; {
 		onward, r := rest, firstRecord(rest)
 		rest = rest[len(r.s):]
-		if !r.skip(c.key) {
+		if !r.skip(key) {
 			if sawCell || len(c.runs) > 0 {
 				return false
 			}
@@ -130,9 +133,9 @@ func (c *cellScan) add(p *page) bool {
 // around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 // It moves the hint, so it is not for an Image.
 func (l *runList) around(s Span, margin int, buf []Run) []Run {
-	scan := cellScan{Span: s, key: appendCell(make([]byte, 0, 64), s.Cell), runs: buf[:0], room: margin}
+	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
 	pivot := page{last: s.first()}
-	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p) }, &l.hint)
+	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
 	runs, before := scan.runs, 0
 	for before < len(runs) && runs[before].Position < s.First {
 		before++
@@ -146,7 +149,7 @@ func (l *runList) around(s Span, margin int, buf []Run) []Run {
 				return false
 			}
 			scan.runs, scan.sawPrevious = runs[len(runs):], false
-			scan.add(&p)
+			scan.add(&p, key)
 			runs = slices.Insert(runs, 0, scan.runs...)
 			before += len(scan.runs)
 			return before < margin && !scan.sawPrevious
@@ -158,9 +161,12 @@ func (l *runList) around(s Span, margin int, buf []Run) []Run {
 	return runs
 }
 
-// replace removes the runs in s, and puts packed runs in their stead.
-func (l *runList) replace(s Span, packed string) {
-	old, last := make([]page, 0, 4), s.last()
+// replace takes out the runs in s, which the caller has just read, and puts packed runs in their stead.
+func (l *runList) replace(s Span, runs []Run, packed string) {
+	old, last := make([]page, 0, 4), s.first()
+	if len(runs) > 0 {
+		last = runs[len(runs)-1].Place
+	}
 	l.pages.AscendHint(page{last: s.first()}, func(p page) bool {
 		old = append(old, p)
 		return p.last.before(&last)
@@ -171,18 +177,21 @@ func (l *runList) replace(s Span, packed string) {
 		}
 	}
 	var head, tail, next string
-	if len(old) > 0 {
-		first, last := &old[0], &old[len(old)-1]
-		head = first.data[:len(first.data)-len(first.from(s.first()))]
-		tail = last.from(Place{s.Cell, s.Last + 1})
-		if len(head)+len(packed)+len(tail) < minPageBytes {
-			l.pages.AscendHint(page{last: Place{last.last.Cell, last.last.Position + 1}}, func(p page) bool {
-				old, next = append(old, p), p.data
-				return false
-			}, &l.hint)
-		}
+	if len(runs) > 0 {
+		last := &runs[len(runs)-1]
+		head, tail = old[0].before(runs[0].onward), last.onward[len(last.record):]
+	} else if len(old) > 0 {
+		tail = old[0].from(s.first())
+		head = old[0].before(tail)
 	}
-	pages := appendPages(make([]page, 0, 4), head+packed+tail+next)
+	if len(old) > 0 && len(head)+len(packed)+len(tail) < minPageBytes {
+		last := old[len(old)-1].last
+		l.pages.AscendHint(page{last: Place{last.Cell, last.Position + 1}}, func(p page) bool {
+			old, next = append(old, p), p.data
+			return false
+		}, &l.hint)
+	}
+	pages := joinPages(make([]page, 0, 4), head, packed, tail, next)
 	for i := range old {
 		if len(pages) == 0 || old[i].last != pages[len(pages)-1].last {
 			l.pages.DeleteHint(old[i], &l.hint)
@@ -193,23 +202,37 @@ func (l *runList) replace(s Span, packed string) {
 	}
 }
 
-// appendPages cuts packed runs into pages. A run larger than a page has one to itself.
-func appendPages(pages []page, data string) []page {
-	if data != "" && len(data) <= maxPageBytes {
-		return append(pages, newPage(data))
+// joinPages makes pages of pieces of packed runs, and copies each byte once.
+func joinPages(pages []page, pieces ...string) []page {
+	pieces = slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" })
+	for len(pieces) > 0 {
+		n, size := 1, len(pieces[0])
+		// What is too small for a page joins the next piece, even a full one.
+		for ; n < len(pieces) && len(pieces[n]) <= maxPageBytes && (size < minPageBytes || size+len(pieces[n]) <= maxPageBytes); n++ {
+			size += len(pieces[n])
+		}
+		if n == 1 {
+			pages = appendPages(pages, pieces[0])
+		} else {
+			pages = append(pages, newPage(strings.Join(pieces[:n], ""), len(pieces[n-1])))
+		}
+		pieces = pieces[n:]
 	}
-	target := min(len(data)*2/3, maxPageBytes)
+	return pages
+}
+
+// appendPages copies packed runs into pages. A run larger than a page has one to itself.
+func appendPages(pages []page, data string) []page {
 	for data != "" {
-		size := 0
-		for r := (reader{s: data}); r.more(); {
-			r.string()
-			end := r.at
-			if size > 0 && end > target {
+		size, last := 0, 0
+		for size < len(data) {
+			n := len(firstRecord(data[size:]).s)
+			if size > 0 && size+n > maxPageBytes {
 				break
 			}
-			size = end
+			size, last = size+n, n
 		}
-		pages = append(pages, newPage(strings.Clone(data[:size])))
+		pages = append(pages, newPage(strings.Clone(data[:size]), last))
 		data = data[size:]
 	}
 	return pages

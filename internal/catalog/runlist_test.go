@@ -44,7 +44,7 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 			for _, at := range added {
 				packed = pack(packed, at)
 			}
-			list.replace(s, string(packed))
+			list.replace(s, list.around(s, 0, nil), string(packed))
 			want = slices.DeleteFunc(want, func(at Place) bool { return at.Cell == s.Cell && s.Holds(at.Position) })
 			i := slices.IndexFunc(want, s.first().Less)
 			if i < 0 {

@@ -182,35 +182,30 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 	c.ranking.update(t)
 }
 
-// replaceRuns is the one way in which live runs change: those in s go, and packed ones come.
-func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) {
+// replaceRuns is the one way in which live runs change: those in s, of the given size, go, and packed ones come.
+func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 	c.raiseVersion(t)
 	if t.history != nil {
 		t.history.record(t, s)
 	}
 	old := t.runs.around(s, 1, c.runs)
-	runs := c.newRuns[:0]
-	var removed size
-	total := t.size
-	for i := range old {
-		if old[i].Position < s.First {
-			runs = append(runs, old[i])
-		} else if s.Holds(old[i].Position) {
-			removed.add(&old[i])
-		}
+	first, end := 0, len(old)
+	if first < end && old[first].Position < s.First {
+		first++
 	}
-	added := string(packed)
+	if first < end && old[end-1].Position > s.Last {
+		end--
+	}
+	runs, total, added := append(c.newRuns[:0], old[:first]...), t.size, string(packed)
 	for rest := added; rest != ""; {
 		runs = append(runs, Run{})
 		rest = runs[len(runs)-1].cut(rest)
 		total.add(&runs[len(runs)-1])
 	}
-	if n := len(old); n > 0 && old[n-1].Position > s.Last {
-		runs = append(runs, old[n-1])
-	}
+	runs = append(runs, old[end:]...)
 	total = size{total.runs - removed.runs, total.files - removed.files, total.bytes - removed.bytes, total.rows - removed.rows}
 	c.setSize(t, total, t.pairs-t.pairsIn(old)+t.pairsIn(runs))
-	t.runs.replace(s, added)
+	t.runs.replace(s, old[first:end], added)
 	c.runs, c.newRuns = old, runs
 	c.observer.Freed(t, runs)
 }

@@ -228,7 +228,8 @@ func (l *leader) applyNext() {
 	if n := len(p.requests); n > 0 {
 		l.batches.Add(n)
 	}
-	for i, outcome := range l.apply(p.entry) {
+	l.appliedCommands += uint64(len(p.requests))
+	for i, outcome := range l.catalog.Apply(p.entry) {
 		l.answer(p.requests[i], outcome)
 	}
 	l.settle(p)

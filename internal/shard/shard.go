@@ -162,12 +162,8 @@ func (m machine) Apply(_ uint64, data []byte) {
 	if err := entry.UnmarshalVT(data); err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry does not decode: %v", m.cfg.Shard, err))
 	}
-	m.apply(entry)
-}
-
-func (s *Shard) apply(entry *wire.Entry) []*wire.Outcome {
-	s.appliedCommands += uint64(len(entry.GetCommands()))
-	return s.catalog.Apply(entry)
+	m.appliedCommands += uint64(len(entry.GetCommands()))
+	m.catalog.Replay(entry)
 }
 
 func (m machine) Freeze() io.WriterTo {
