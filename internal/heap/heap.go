@@ -2,11 +2,13 @@
 package heap
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // A small heap may grow by this much between collections, or it would be collected constantly.
@@ -20,6 +22,9 @@ const (
 	// A large heap grows by this much, or by minPercent if that is more. It never doubles.
 	maxGrowthBytes = 2 << 30
 	minPercent     = 30
+	// The heap's goal falls no faster than this. The runtime gives back what lies above the goal, and a heap
+	// that swings with its log would pay for the same pages again and again.
+	goalHalfLife = time.Minute
 	// The runtime scales this by the percentage, and collects no smaller heap.
 	runtimeLeastBytes = 4 << 20
 )
@@ -34,12 +39,18 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 		mu      sync.Mutex
 		stopped bool
 		tune    func(struct{})
+		goal    float64
+		tunedAt time.Time
 	)
 	tune = func(struct{}) {
 		mu.Lock()
 		defer mu.Unlock()
 		if !stopped {
-			debug.SetGCPercent(percent(scannedBytes(), minGrowthBytes))
+			live := scannedBytes()
+			goal *= math.Exp2(-time.Since(tunedAt).Seconds() / goalHalfLife.Seconds())
+			p := percent(live, max(minGrowthBytes, uint64(max(goal-float64(live), 0))))
+			goal, tunedAt = float64(live)+float64(max(live, runtimeLeastBytes))*float64(p)/100, time.Now()
+			debug.SetGCPercent(p)
 			// Nothing refers to the new object, so the next collection calls back.
 			runtime.AddCleanup(new(*byte), tune, struct{}{})
 		}
