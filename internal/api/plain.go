@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/door"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -60,7 +61,7 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if err != nil {
 		return nil, err
 	}
-	answer := door.AnswerOf(outcomes[0])
+	answer := door.AnswerOf(outcomes[0], new(catalog.Unpacker))
 	if answer.Refusal != nil {
 		return answer, statusOfRefusal(answer.Refusal)
 	}

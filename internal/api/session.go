@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/access"
+	"github.com/quarrystone/tamp/internal/codec"
 	"github.com/quarrystone/tamp/internal/door"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -24,8 +25,6 @@ const (
 	maxCallBytes = 16 << 20
 	// A request with more calls than this ends the stream.
 	maxRequestCalls = 64 << 10
-	// A response grows past this only to carry a single answer.
-	maxResponseBytes = 1 << 20
 )
 
 // session joins one stream to the door. The reader submits calls, the door's loop queues outcomes, and
@@ -248,36 +247,21 @@ func (se *session) write() error {
 	}
 }
 
-// send expands grants one response at a time, since they are far larger than their outcomes.
+// send encodes one response at a time, since grants are far larger than their outcomes.
 func (se *session) send(batch *queue) error {
 	refused, outcomes := batch.refused, batch.outcomes
-	// The answer that did not fit in the last response.
-	var next *tampv1.Answer
 	for {
-		unsent := outcomes
-		resp := &tampv1.SessionResponse{Elsewhere: batch.elsewhere}
-		resp.Answers = make([]*tampv1.Answer, 0, min(len(refused)+len(outcomes), 1024))
-		for size := 0; len(refused)+len(outcomes) > 0; next = nil {
-			if next == nil && len(refused) > 0 {
-				next = refused[0]
-			} else if next == nil {
-				next = door.AnswerOf(outcomes[0])
-			}
-			if size += next.SizeVT(); size > maxResponseBytes && len(resp.Answers) > 0 {
-				break
-			}
-			resp.Answers = append(resp.Answers, next)
-			if len(refused) > 0 {
-				refused = refused[1:]
-			} else {
-				outcomes = outcomes[1:]
-			}
+		r := responses.Get().(*response)
+		nRefused, nOutcomes, err := r.fill(batch.elsewhere, refused, outcomes)
+		if err == nil {
+			err = se.stream.SendMsg(codec.Encoded(r.encoded))
 		}
-		if err := se.stream.Send(resp); err != nil {
-			se.service.handBack(se.caller.Owner, unsent)
+		responses.Put(r)
+		if err != nil {
+			se.service.handBack(se.caller.Owner, outcomes)
 			return err
 		}
-		if next == nil {
+		if refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]; len(refused)+len(outcomes) == 0 {
 			return nil
 		}
 	}

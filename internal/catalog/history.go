@@ -136,7 +136,7 @@ func (t *Table) Signal(spare Signal) Signal {
 
 // Changes yields each span that changed and that the filters touch, and then the runs now in it.
 func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func(*tampv1.Run) bool) {
-	unpacker, keep, cells := unpacker{folder: u.folder, builds: u.builds, sizeHint: maxPageBytes}, keyFilter(filter), cellsOf(filter)
+	unpacker, keep, cells := Unpacker{folder: u.folder, builds: u.builds, sizeHint: maxPageBytes}, keyFilter(filter), cellsOf(filter)
 	for _, s := range joinSpans(u.changes) {
 		if !s.in(cells) {
 			continue

@@ -22,7 +22,7 @@ func (t *Table) Image() *Image {
 
 // List yields the runs that a listing's filters select, without their files outside its key range.
 func (im *Image) List(filter *tampv1.ListFilesRequest, yield func(*tampv1.Run) bool) {
-	u := unpacker{folder: im.folder, builds: im.builds, sizeHint: maxPageBytes}
+	u := Unpacker{folder: im.folder, builds: im.builds, sizeHint: maxPageBytes}
 	keep := keyFilter(filter)
 	im.runsIn(cellsOf(filter), func(run *Run) bool {
 		out := u.run(run, keep)

@@ -29,13 +29,13 @@ func (f folder) appendFolder(b []byte, incarnation uint32) []byte {
 }
 
 func (f folder) path(o origin, name string) string {
-	if o.counter == 0 {
-		return name // Tamp did not name it.
-	}
 	return string(append(f.appendPrefix(make([]byte, 0, 128), o), name...))
 }
 
 func (f folder) appendPrefix(b []byte, o origin) []byte {
+	if o.counter == 0 {
+		return b // Tamp did not name it.
+	}
 	return append(strconv.AppendUint(f.appendFolder(b, o.incarnation), o.counter, 10), '-')
 }
 

@@ -3,6 +3,8 @@
 package codec
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -12,8 +14,22 @@ import (
 type Codec struct{}
 
 type generated interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// Encoded is a message that its sender has encoded. Sending copies it.
+type Encoded []byte
+
+// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears the whole of each buffer that it gives out.
+var buffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20)
+
+// Append adds a message's encoding to b. Encodings side by side decode as one message with the fields of all.
+func Append(b []byte, m generated) ([]byte, error) {
+	size := m.SizeVT()
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, err := m.MarshalToSizedBufferVT(b[len(b)-size:])
+	return b, err
 }
 
 // Name implements encoding.CodecV2.
@@ -21,21 +37,30 @@ func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
-	m, ok := v.(generated)
-	if !ok {
-		return encoding.GetCodecV2(proto.Name).Marshal(v)
+	switch m := v.(type) {
+	case Encoded:
+		return mem.BufferSlice{mem.Copy(m, buffers)}, nil
+	case generated:
+		size := m.SizeVT()
+		b := new([]byte)
+		if mem.IsBelowBufferPoolingThreshold(size) {
+			*b = make([]byte, size)
+		} else {
+			b = buffers.Get(size)
+		}
+		_, err := m.MarshalToSizedBufferVT(*b)
+		return mem.BufferSlice{mem.NewBuffer(b, buffers)}, err
 	}
-	b, err := m.MarshalVT()
-	return mem.BufferSlice{mem.SliceBuffer(b)}, err
+	return encoding.GetCodecV2(proto.Name).Marshal(v)
 }
 
 // Unmarshal implements encoding.CodecV2. The message must be empty.
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(generated)
+	m, ok := v.(interface{ UnmarshalVT([]byte) error })
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
-	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }

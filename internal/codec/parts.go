@@ -21,7 +21,7 @@ func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
 	if m, ok := v.(proto.Message); ok && data.Len() > 2*MaxParts {
 		// Members are trusted, and their messages are in another package.
 		if of := m.ProtoReflect().Descriptor(); of.ParentFile().Package() == "tamp.v1" {
-			buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+			buf := data.MaterializeToBuffer(buffers)
 			defer buf.Free()
 			if parts, ok := countParts(buf.ReadOnlyData(), of); !ok {
 				return fmt.Errorf("the request is not a valid %s", of.Name())
