@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"io"
 	"unicode"
@@ -16,14 +17,17 @@ import (
 
 // A Writer writes a manifest. It keeps its first error, and each method returns it.
 type Writer struct {
-	out  *bufio.Writer
-	line bytes.Buffer
-	err  error
+	out     *bufio.Writer
+	encoder *json.Encoder
+	run     runJSON
+	err     error
 }
 
 // NewWriter begins a manifest. Read refuses it unless Finish ends it.
 func NewWriter(to io.Writer) *Writer {
 	w := &Writer{out: bufio.NewWriterSize(to, 64<<10)}
+	w.encoder = json.NewEncoder(w.out)
+	w.encoder.SetEscapeHTML(false)
 	w.err = w.write(&Line{Begin: version})
 	return w
 }
@@ -40,19 +44,44 @@ func (w *Writer) Table(table *tampv1.Table, sequences []*tampv1.Sequence) error 
 	return err
 }
 
+// A runJSON is a Line that has a run, as protojson would write it. Nearly every line is one, and
+// encoding/json is several times as fast.
+type runJSON struct {
+	Table     string       `json:"table"`
+	Partition string       `json:"partition,omitempty"`
+	Window    int64        `json:"window,omitempty,string"`
+	Files     []objectJSON `json:"files"`
+}
+
+type objectJSON struct {
+	Path         string  `json:"path"`
+	Bytes        uint64  `json:"bytes,omitempty,string"`
+	Rows         uint64  `json:"rows,omitempty,string"`
+	MinKeyText   *string `json:"min_key_text,omitempty"`
+	MinKeyBase64 *string `json:"min_key_base64,omitempty"`
+	MaxKeyText   *string `json:"max_key_text,omitempty"`
+	MaxKeyBase64 *string `json:"max_key_base64,omitempty"`
+	Digest       *uint64 `json:"digest,omitempty,string"`
+	BlobBase64   []byte  `json:"blob_base64,omitempty"`
+}
+
 // Run writes one run. Give a cell's runs oldest first, as a listing does.
 func (w *Writer) Run(table string, run *tampv1.Run) error {
-	line := &Line{Table: table, Partition: run.GetPartition(), Window: run.GetWindow()}
+	w.run = runJSON{Table: table, Partition: run.GetPartition(), Window: run.GetWindow(), Files: w.run.Files[:0]}
 	for _, f := range run.GetFiles() {
-		o := &Object{Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob()}
+		o := objectJSON{Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob()}
 		if isText(f.GetMinKey()) && isText(f.GetMaxKey()) {
-			o.Min, o.Max = &Object_MinKeyText{string(f.GetMinKey())}, &Object_MaxKeyText{string(f.GetMaxKey())}
+			o.MinKeyText, o.MaxKeyText = new(string(f.GetMinKey())), new(string(f.GetMaxKey()))
 		} else {
-			o.Min, o.Max = &Object_MinKeyBase64{f.GetMinKey()}, &Object_MaxKeyBase64{f.GetMaxKey()}
+			encode := base64.StdEncoding.EncodeToString
+			o.MinKeyBase64, o.MaxKeyBase64 = new(encode(f.GetMinKey())), new(encode(f.GetMaxKey()))
 		}
-		line.Files = append(line.Files, o)
+		w.run.Files = append(w.run.Files, o)
 	}
-	return w.write(line)
+	if w.err == nil {
+		w.err = w.encoder.Encode(&w.run)
+	}
+	return w.err
 }
 
 func isText(key []byte) bool {
@@ -68,12 +97,8 @@ func (w *Writer) write(line *Line) error {
 		text, w.err = protojson.MarshalOptions{UseProtoNames: true}.Marshal(line)
 	}
 	if w.err == nil {
-		// The encoder varies its spaces from build to build, on purpose.
-		w.line.Reset()
-		w.err = json.Compact(&w.line, text)
-	}
-	if w.err == nil {
-		_, w.err = w.out.Write(append(w.line.Bytes(), '\n'))
+		// This also takes out the spaces that protojson varies from build to build.
+		w.err = w.encoder.Encode(json.RawMessage(text))
 	}
 	return w.err
 }
