@@ -231,16 +231,7 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 // jobsOf returns a table's jobs by rising id.
 func jobsOf(t *Table) []*Job { return slices.SortedFunc(slices.Values(t.jobList), byJobID) }
 
-func (c *Catalog) allJobs() []*Job {
-	jobs := slices.Collect(maps.Values(c.waiting))
-	for _, l := range c.leases.byDeadline {
-		if l.job != nil {
-			jobs = append(jobs, l.job)
-		}
-	}
-	slices.SortFunc(jobs, byJobID)
-	return jobs
-}
+func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID) }
 
 // status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
 func (j *Job) status() func() *tampv1.JobStatus {

@@ -1,12 +1,12 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // One release step visits tables until it has looked at about this many of them and of their records.
@@ -99,7 +99,7 @@ func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from ori
 				c.addKept(t, k, record)
 				k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
 			}
-			record = appendSlimRun(record, run)
+			record = appendSlimRun(record, run, &c.gauges.kept)
 		case k.first != 0:
 			rest = append(rest, run.record...)
 		}
@@ -113,12 +113,16 @@ func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from ori
 	return string(rest)
 }
 
-func appendSlimRun(b []byte, run *Run) []byte {
-	var files []*tampv1.File
+// appendSlimRun packs a run again with only its origin and its files' names and sizes, and counts the files.
+func appendSlimRun(b []byte, run *Run, files *int64) []byte {
+	start := len(b)
+	b = append(appendOrigin(binary.AppendUvarint(appendPlace(b, Place{}), run.Bytes), run.origin()), noBuild)
 	for f := range run.files() {
-		files = append(files, &tampv1.File{Path: f.name, Bytes: f.bytes})
+		b = binary.AppendUvarint(appendString(b, f.name), f.bytes)
+		b = append(b, 0, 0, 0, 0, 0) // No rows, keys, digest or blob.
+		*files++
 	}
-	return appendRun(b, Place{}, run.origin(), files, 0)
+	return frame(b, start)
 }
 
 func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
@@ -126,7 +130,6 @@ func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
 		c.touch(t)
 		k.record = string(record)
 		t.kept = append(t.kept, k)
-		c.gauges.kept += k.count()
 	}
 }
 
@@ -134,6 +137,7 @@ func (c *Catalog) loadKept(t *Table, r *snapshotReader) error {
 	saved := &wire.KeptRuns{}
 	r.message(saved)
 	c.addKept(t, keptRuns{first: saved.GetFirst(), last: saved.GetLast()}, saved.GetRecord())
+	c.gauges.kept += keptRuns{record: string(saved.GetRecord())}.count()
 	return nil
 }
 

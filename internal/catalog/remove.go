@@ -56,27 +56,72 @@ func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
 			c.cancel(j)
 		}
 	}
-	var s Span
-	var packed []byte
-	flush := func() {
-		if len(packed) > 0 {
-			runs := string(packed)
-			c.discard(t, runs, Place{}, origin{})
-			c.replaceRuns(t, s, sumRuns(runs).size, nil)
-			packed = packed[:0]
-		}
-	}
+	d := drop{Catalog: c, table: t}
+	everyWindow := cells.MinWindow == nil && cells.MaxWindow == nil
 	t.Image().runsIn(cells, func(run *Run) bool {
-		if run.Cell != s.Cell || len(packed) >= dropStepBytes {
-			flush()
+		// Windows that stay may lie between two partitions.
+		if len(d.packed) >= dropStepBytes || !everyWindow && run.Partition != d.span.Partition {
+			d.flush()
 		}
-		if len(packed) == 0 {
-			s = run.Span()
-		}
-		s.Last, packed = run.Position, append(packed, run.record...)
+		d.add(run)
 		return true
 	})
-	flush()
+	d.flush()
+}
+
+// A drop gathers adjacent runs, of any number of cells, to take them out in one step. Their neighbours
+// are in other cells or go too, so unlike replaceRuns it need not look at them.
+type drop struct {
+	*Catalog
+	table *Table
+
+	packed []byte
+	first  Place
+	span   Span // Of the last cell's runs in packed.
+	size   size
+	pairs  int64
+	// Whether the last run was mergeable. It outlasts a step, as span.Cell does.
+	mergeable bool
+}
+
+func (d *drop) add(run *Run) {
+	mergeable, sameCell := d.table.Mergeable(run), run.Cell == d.span.Cell
+	if sameCell && mergeable && d.mergeable {
+		d.pairs++
+	}
+	if len(d.packed) == 0 {
+		d.raiseVersion(d.table)
+		d.first, d.span = run.Place, run.Span()
+	} else if !sameCell {
+		d.recordSpan()
+		d.span = run.Span()
+	}
+	d.size.add(run)
+	d.span.Last, d.mergeable, d.packed = run.Position, mergeable, append(d.packed, run.record...)
+}
+
+func (d *drop) recordSpan() {
+	if t := d.table; t.history != nil {
+		t.history.record(t, d.span)
+	}
+}
+
+func (d *drop) flush() {
+	if len(d.packed) == 0 {
+		return
+	}
+	t := d.table
+	d.recordSpan()
+	d.discard(t, string(d.packed), Place{}, origin{})
+	// Only the two ends matter to replace. They are read again because the last step changed their pages.
+	ends := append(t.runs.around(d.first.Span(), 0, nil), t.runs.around(d.span.last().Span(), 0, nil)...)
+	t.runs.replace(d.first.Span(), ends, "")
+	d.setSize(t, t.size.minus(d.size), t.pairs-d.pairs)
+	d.packed, d.size, d.pairs = d.packed[:0], size{}, 0
+}
+
+func (s size) minus(less size) size {
+	return size{s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows}
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.

@@ -182,7 +182,7 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 	c.ranking.update(t)
 }
 
-// replaceRuns is the one way in which live runs change: those in s, of the given size, go, and packed ones come.
+// replaceRuns is how live runs change, except in a drop: those in s, of the given size, go, and packed ones come.
 func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 	c.raiseVersion(t)
 	if t.history != nil {
@@ -203,8 +203,7 @@ func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 		total.add(&runs[len(runs)-1])
 	}
 	runs = append(runs, old[end:]...)
-	total = size{total.runs - removed.runs, total.files - removed.files, total.bytes - removed.bytes, total.rows - removed.rows}
-	c.setSize(t, total, t.pairs-t.pairsIn(old)+t.pairsIn(runs))
+	c.setSize(t, total.minus(removed), t.pairs-t.pairsIn(old)+t.pairsIn(runs))
 	t.runs.replace(s, old[first:end], added)
 	c.runs, c.newRuns = old, runs
 	c.observer.Freed(t, runs)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"iter"
 	"math/bits"
 	"slices"
 
@@ -94,36 +93,4 @@ func (t *Table) JobCounts() (all, troubled, quarantined int) {
 		troubled = t.troubled.Len()
 	}
 	return int(t.jobs), troubled, int(t.quarantined)
-}
-
-// Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
-// It also reports whether there are more. The sequence unpacks their inputs, so read it off the loop.
-func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
-	jobs := func(yield func(*Job) bool) { c.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) }) }
-	switch {
-	case filter.GetFailing() && t != nil:
-		jobs = t.Troubled
-	case filter.GetFailing():
-	case t != nil:
-		jobs = slices.Values(jobsOf(t))
-	default:
-		jobs = slices.Values(c.allJobs())
-	}
-	var found []func() *tampv1.JobStatus
-	for j := range jobs {
-		if filter.GetBuild() != "" && filter.GetBuild() != j.build {
-			continue
-		}
-		if more = len(found) == limit; more {
-			break
-		}
-		found = append(found, j.status())
-	}
-	return func(yield func(*tampv1.JobStatus) bool) {
-		for _, status := range found {
-			if !yield(status()) {
-				return
-			}
-		}
-	}, more
 }

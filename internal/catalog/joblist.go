@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
+// It also reports whether there are more. The sequence unpacks their inputs, so read it off the loop.
+func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
+	jobs := iter.Seq[*Job](c.eachJob)
+	switch {
+	case filter.GetFailing() && t != nil:
+		jobs = t.Troubled
+	case filter.GetFailing():
+		jobs = func(yield func(*Job) bool) { c.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) }) }
+	case t != nil:
+		jobs = slices.Values(t.jobList)
+	}
+	chosen := oldestJobs(jobs, filter.GetBuild(), limit+1, filter.GetFailing())
+	found := make([]func() *tampv1.JobStatus, min(limit, len(chosen)))
+	for i := range found {
+		found[i] = chosen[i].status()
+	}
+	return func(yield func(*tampv1.JobStatus) bool) {
+		for _, status := range found {
+			if !yield(status()) {
+				return
+			}
+		}
+	}, len(chosen) > limit
+}
+
+// eachJob yields every job, in no order.
+func (c *Catalog) eachJob(yield func(*Job) bool) {
+	for _, l := range c.leases.byDeadline {
+		if l.job != nil && !yield(l.job) {
+			return
+		}
+	}
+	for _, j := range c.waiting {
+		if !yield(j) {
+			return
+		}
+	}
+}
+
+// oldestJobs returns the first n jobs of a build, or of any if that is "". It looks at each job once and
+// sorts few, since an index by id would cost every job something for the sake of a rare question.
+func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
+	var oldest []*Job
+	bar := uint64(math.MaxUint64)
+	cut := func() {
+		if slices.SortFunc(oldest, byJobID); len(oldest) >= n {
+			oldest, bar = oldest[:n], oldest[n-1].ID
+		}
+	}
+	for j := range jobs {
+		if j.ID > bar || build != "" && build != j.build {
+			continue
+		}
+		if oldest = append(oldest, j); len(oldest) == 2*n {
+			cut()
+		} else if inOrder && len(oldest) == n {
+			break
+		}
+	}
+	cut()
+	return oldest
+}

@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// fill adds runs of one file, perCell to a window.
+func (c *backedUp) fill(runs, perCell int) {
+	for first := 0; first < runs; first += 1000 {
+		token := c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease().GetToken()
+		req := &tampv1.CommitRequest{Token: token}
+		for i := first; i < min(runs, first+1000); i++ {
+			key := fmt.Appendf(nil, "%016d", i)
+			file := &tampv1.File{Path: fmt.Sprint(Prefix("tamp", MaxShards, token), i-first, ".sst"), Bytes: 1 << 20, Rows: 1000, MinKey: key, MaxKey: key, Digest: new(uint64)}
+			req.Runs = append(req.Runs, &tampv1.Run{Window: int64(i / perCell), Files: []*tampv1.File{file}})
+		}
+		c.do(&wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
+	}
+}
+
+func dropOf(c *backedUp, cells *tampv1.Cells) *wire.Command {
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: MaxShards, Revision: c.Table("t").revision, Drop: cells}}}
+}
+
+func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
+	for _, perCell := range []int{1, 7, 1500} {
+		c := newBackedUp()
+		c.fill(6000, perCell)
+		c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+		c.fill(6000, perCell)
+		before := c.Follow(c.Table("t"), Cursor{})
+		last := int64(6000/perCell - 2)
+		c.do(dropOf(c, &tampv1.Cells{MinWindow: new(int64(1)), MaxWindow: &last}))
+		if err := c.Check(); err != nil {
+			t.Fatal(err)
+		}
+		var want, got []Place
+		for run := range before.Runs {
+			if run.Window < 1 || run.Window > last {
+				want = append(want, run.Place)
+			}
+		}
+		for run := range c.Table("t").Runs {
+			got = append(got, run.Place)
+		}
+		if gone := 12000 - int64(len(want)); !slices.Equal(got, want) || c.gauges.kept != gone/2 || c.gauges.garbage != gone/2 {
+			t.Fatalf("%d a cell: %d runs are left, want %d; %+v", perCell, len(got), len(want), c.gauges)
+		}
+	}
+}
+
+func BenchmarkDrop(b *testing.B) {
+	for _, what := range []string{"table", "cells of 1000", "cells of 10"} {
+		for _, runs := range []int{10_000, 1_000_000} {
+			for _, held := range []bool{false, true} {
+				b.Run(fmt.Sprintf("%s/%d/backup=%v", what, runs, held), func(b *testing.B) {
+					for range b.N {
+						b.StopTimer()
+						c := newBackedUp()
+						c.fill(runs, map[bool]int{true: 10, false: 1000}[what == "cells of 10"])
+						if held {
+							c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+						}
+						drop := dropOf(c, &tampv1.Cells{})
+						if what == "table" {
+							drop = &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}}
+						}
+						b.StartTimer()
+						if outcome := c.do(drop); c.gauges.files != 0 {
+							b.Fatal(outcome)
+						}
+					}
+				})
+			}
+		}
+	}
+}
