@@ -59,6 +59,10 @@ func applyChanges(old []*tampv1.Run, changes *tampv1.Listing) []*tampv1.Run {
 	if len(changes.GetReplaced()) == 0 {
 		return old
 	}
+	// Runs share the memory of the part that they came in, which one that lasts would otherwise keep.
+	for i := range added {
+		added[i] = proto.CloneOf(added[i])
+	}
 	runs := make([]*tampv1.Run, 0, len(old)+len(added))
 	for _, s := range changes.GetReplaced() {
 		first, end, n := runsBefore(old, s, s.GetFirst()), runsBefore(old, s, s.GetLast()+1), runsBefore(added, s, s.GetLast()+1)

@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -40,7 +44,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 			if err != nil {
 				return err
 			}
-			return s.sendListing(update, req, stream.Send)
+			return s.sendListing(update, req, stream)
 		},
 	}.ofTable(ctx, s, req.Table)
 }
@@ -83,18 +87,19 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	}
 }
 
-func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) error {
-	w := listingWriter{send: send, limit: s.longListings, part: &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}}
+func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
+	head := &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}
 	if update.Cursor != (catalog.Cursor{}) {
-		w.part.Cursor = update.Cursor.String()
+		head.Cursor = update.Cursor.String()
 	}
 	if filter.Sequences {
-		w.part.Sequences = slices.Collect(update.Sequences)
+		head.Sequences = slices.Collect(update.Sequences)
 	}
-	if update.ChangesOnly {
-		update.Changes(filter, w.addSpan, w.addRun)
-	} else {
-		update.List(filter, w.addRun)
+	buffer := partBuffers.Get().(*[]byte)
+	w := listingWriter{stream: stream, limit: s.longListings}
+	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
+	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
+		update.Encode(filter, w.addSpan, w.addRun)
 	}
 	if w.long {
 		defer w.limit.Release(1)
@@ -102,43 +107,49 @@ func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesReq
 	if w.err != nil {
 		return w.err
 	}
-	return send(w.part)
+	return stream.SendMsg(codec.Encoded(w.part))
 }
+
+var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A listingWriter cuts a listing into parts.
 type listingWriter struct {
-	send  func(*tampv1.Listing) error
-	limit *semaphore.Weighted
-	part  *tampv1.Listing
-	size  int
-	long  bool // It counts against the limit.
-	err   error
+	stream grpc.ServerStream
+	limit  *semaphore.Weighted
+	part   []byte // An encoded Listing.
+	size   int    // Of its runs and spans.
+	long   bool   // It counts against the limit.
+	err    error
 }
 
-func (w *listingWriter) addRun(run *tampv1.Run) bool {
-	w.makeRoom(run.SizeVT())
-	w.part.Runs = append(w.part.Runs, run)
+func (w *listingWriter) addRun(run []byte) bool {
+	const runsField = 2
+	if w.makeRoom(len(run)) {
+		w.part = protowire.AppendBytes(protowire.AppendTag(w.part, runsField, protowire.BytesType), run)
+	}
 	return w.err == nil
 }
 
 func (w *listingWriter) addSpan(s *tampv1.Span) bool {
-	w.makeRoom(s.SizeVT())
-	w.part.Replaced = append(w.part.Replaced, s)
+	if w.makeRoom(s.SizeVT()) {
+		w.part, w.err = codec.Append(w.part, &tampv1.Listing{Replaced: []*tampv1.Span{s}})
+	}
 	return w.err == nil
 }
 
-func (w *listingWriter) makeRoom(size int) {
+func (w *listingWriter) makeRoom(size int) bool {
 	if w.size == 0 || w.size+size <= partBytes {
 		w.size += size
-		return
+		return true
 	}
 	if w.long = w.long || w.limit.TryAcquire(1); !w.long {
 		w.err = statusOfRefusal(&tampv1.Refusal{
 			Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
 			Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
 		})
-		return
+		return false
 	}
-	w.err = w.send(w.part)
-	w.part, w.size = &tampv1.Listing{Runs: make([]*tampv1.Run, 0, len(w.part.Runs))}, size
+	w.err = w.stream.SendMsg(codec.Encoded(w.part))
+	w.part, w.size = w.part[:0], size
+	return w.err == nil
 }

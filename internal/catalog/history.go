@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -132,27 +130,6 @@ func (t *Table) Signal(spare Signal) Signal {
 		t.history.signal = spare
 	}
 	return t.history.signal
-}
-
-// Changes yields each span that changed and that the filters touch, and then the runs now in it.
-func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func(*tampv1.Run) bool) {
-	unpacker, keep, cells := Unpacker{folder: u.folder, builds: u.builds, sizeHint: maxPageBytes}, keyFilter(filter), cellsOf(filter)
-	for _, s := range joinSpans(u.changes) {
-		if !s.in(cells) {
-			continue
-		}
-		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
-			return
-		}
-		for run := range u.runs.from(s.first()) {
-			if run.Cell != s.Cell || run.Position > s.Last {
-				break
-			}
-			if out := unpacker.run(run, keep); out != nil && !yield(out) {
-				return
-			}
-		}
-	}
 }
 
 // joinSpans returns the union of the changes' spans, in a listing's order.

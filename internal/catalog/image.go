@@ -20,16 +20,6 @@ func (t *Table) Image() *Image {
 	return t.image
 }
 
-// List yields the runs that a listing's filters select, without their files outside its key range.
-func (im *Image) List(filter *tampv1.ListFilesRequest, yield func(*tampv1.Run) bool) {
-	u := Unpacker{folder: im.folder, builds: im.builds, sizeHint: maxPageBytes}
-	keep := keyFilter(filter)
-	im.runsIn(cellsOf(filter), func(run *Run) bool {
-		out := u.run(run, keep)
-		return out == nil || yield(out)
-	})
-}
-
 func cellsOf(filter *tampv1.ListFilesRequest) *tampv1.Cells {
 	return &tampv1.Cells{Partition: filter.Partition, MinWindow: filter.MinWindow, MaxWindow: filter.MaxWindow}
 }

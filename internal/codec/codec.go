@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Codec is forced on each connection and server. Registering it would change the host program's gRPC.
@@ -62,5 +64,8 @@ func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
+	if listing, ok := v.(*tampv1.Listing); ok {
+		return unmarshalListing(buf.ReadOnlyData(), listing)
+	}
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }

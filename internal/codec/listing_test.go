@@ -1,0 +1,70 @@
+package codec
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func listingOf(runs, files int) *tampv1.Listing {
+	m := &tampv1.Listing{Table: &tampv1.Table{Id: 7}, Cursor: "c", Replaced: []*tampv1.Span{{First: 1, Last: 2}}}
+	for i := range runs {
+		run := &tampv1.Run{Partition: "p", Window: int64(i - 1), Position: uint64(i + 1), Build: "b"}
+		for k := range files {
+			key := fmt.Appendf(nil, "%016d", i*files+k)
+			run.Files = append(run.Files, &tampv1.File{Path: "tamp/00000001/64/" + string(key), Bytes: 1 << 20, Rows: 9, MinKey: key, MaxKey: key[1:], Digest: new(uint64(k)), Blob: key[:k%3]})
+		}
+		m.Runs = append(m.Runs, run)
+	}
+	return m
+}
+
+func marshal(tb testing.TB, m *tampv1.Listing) []byte {
+	tb.Helper()
+	b, err := m.MarshalVT()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return b
+}
+
+func FuzzListingDecodesAsTheGeneratedCodeDoes(f *testing.F) {
+	newer := listingOf(3, 2)
+	newer.Runs[1].Files[1].ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	newer.Runs[2].ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	for _, m := range []*tampv1.Listing{{}, listingOf(1, 0), listingOf(5, 1), listingOf(2, 40), newer} {
+		b := marshal(f, m)
+		f.Add(b)
+		f.Add(b[:len(b)/2])
+		f.Add(append(b, 0x92, 0, 2, 4<<3, 9, 0x12, 0)) // A run with a long tag, then one with a short one.
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if proto.Unmarshal(b, &tampv1.Listing{}) != nil {
+			_ = unmarshalListing(b, &tampv1.Listing{}) // The generated code accepts some of these. None may panic.
+			return
+		}
+		want, got := &tampv1.Listing{}, &tampv1.Listing{}
+		wantErr, input := want.UnmarshalVT(b), append([]byte{}, b...)
+		err := unmarshalListing(input, got)
+		clear(input) // gRPC reuses it.
+		if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+			t.Fatalf("got %v (%v), want %v (%v)", got, err, want, wantErr)
+		}
+	})
+}
+
+func TestAppendingToADecodedListingChangesNothingElse(t *testing.T) {
+	want, got := listingOf(3, 2), &tampv1.Listing{}
+	if err := unmarshalListing(marshal(t, want), got); err != nil {
+		t.Fatal(err)
+	}
+	for _, run := range got.Runs {
+		_, _ = append(run.Files, &tampv1.File{}), append(run.Files[0].MinKey, "more"...)
+	}
+	if !proto.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
