@@ -177,25 +177,71 @@ func TestAShardWithoutAQuorumStopsNoOther(t *testing.T) {
 	s.await("each node to lead one shard again", s.balanced)
 }
 
-// No node can tell a shard 0 that is down from one that is revoking credentials out of its reach.
-func TestWithoutShardZeroOnlyTheRootCredentialWorks(t *testing.T) {
+// refuses reports whether each of some nodes denies a login.
+func (s *spread) refuses(login local.Login, nodes []*local.Process) bool {
+	return !slices.ContainsFunc(nodes, func(node *local.Process) bool {
+		c, err := login.Dial(client.Config{Addresses: []string{node.Address}})
+		check(err)
+		defer c.Close()
+		_, err = c.Status(s.ctx)
+		return !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED)
+	})
+}
+
+func TestCredentialsWorkAndCanBeRevokedWithoutShardZero(t *testing.T) {
 	t.Parallel()
 	s := startSpread(t, local.Config{Nodes: 6, MetadataOnly: true, TLS: true})
-	admin := s.dial(s.Admin, client.Config{})
-	check(s.addJobs(s.ctx, admin, 1, 1))
 	s.loseEvenShards()
-	s.await("the credentials to lapse", func() bool {
-		brief, cancel := context.WithTimeout(s.ctx, 2*time.Second)
-		defer cancel()
-		_, err := admin.List(brief, &tampv1.ListFilesRequest{Table: s.tables[1]})
-		if err != nil && !errors.Is(err, client.ErrUnknown) {
-			t.Fatalf("got %v, which would make a worker exit", err)
+	// This one has no replica of shard 0, and forgets the list.
+	s.Nodes[5].Kill()
+	check(s.Nodes[5].Start(s.ctx))
+	time.Sleep(11 * time.Second) // A list that nothing confirms lasts 10 s.
+	for _, node := range s.Nodes[2:] {
+		check(s.addJobs(s.ctx, s.dial(s.Admin, client.Config{Addresses: []string{node.Address}}), 1, 1))
+		s.doJob(s.dial(s.Worker, client.Config{Addresses: []string{node.Address}}), func() {})
+	}
+
+	admin := s.dial(s.Admin, client.Config{Addresses: s.Addresses()[2:]})
+	s.await("the worker to be refused", func() bool {
+		if err := admin.RevokeCredential(timeout(t, 3*time.Second), "worker"); !errors.Is(err, client.ErrUnknown) {
+			t.Fatalf("a revocation that some shards lack ended with %v", err)
 		}
-		return err != nil
+		return s.refuses(s.Worker, s.Nodes[2:])
 	})
-	check(s.addJobs(s.ctx, s.Client, 1, 1))
 	check(s.Nodes[0].Start(s.ctx))
-	check(s.addJobs(s.ctx, admin, 1, 1))
+	check(s.Nodes[1].Start(s.ctx))
+	s.await("the nodes that were down to refuse it", func() bool { return s.refuses(s.Worker, s.Nodes) })
+	check(admin.RevokeCredential(s.ctx, "worker"))
+}
+
+// A node that reaches only the lost shard would never hear of the revocation.
+func TestARevocationIsAcknowledgedOnlyOnceEveryShardHasIt(t *testing.T) {
+	t.Parallel()
+	s := startSpread(t, local.Config{Nodes: 6, MetadataOnly: true, TLS: true})
+	s.Nodes[3].Kill()
+	s.Nodes[4].Kill()
+	check(s.Client.CreateCredential(s.ctx, "new", tampv1.Role_ROLE_READER, client.NewSecret()))
+	s.await("the worker to be refused", func() bool {
+		if err := s.Client.RevokeCredential(timeout(t, 3*time.Second), "worker"); !errors.Is(err, client.ErrUnknown) {
+			t.Fatalf("a revocation that some shards lack ended with %v", err)
+		}
+		return s.refuses(s.Worker, s.Nodes[:3])
+	})
+	check(s.Nodes[3].Start(s.ctx))
+	check(s.Nodes[4].Start(s.ctx))
+	check(s.Client.RevokeCredential(s.ctx, "worker"))
+
+	// Nodes that have forgotten it learn it from the copies alone.
+	for _, node := range s.Nodes {
+		node.Kill()
+	}
+	for _, node := range s.Nodes[3:] {
+		check(node.Start(s.ctx))
+	}
+	check(s.addJobs(s.ctx, s.dial(s.Admin, client.Config{Addresses: s.Addresses()[3:]}), 1, 1))
+	if !s.refuses(s.Worker, s.Nodes[3:]) {
+		t.Error("the revoked credential works again")
+	}
 }
 
 func TestAnyNodeGivesAnyShardsJobsAndShardsShareWorkers(t *testing.T) {

@@ -29,11 +29,11 @@ Browsers use Basic authentication. A login page would have needed a cookie, and 
 | --- | --- |
 | A linearizable read for each call | A quorum round trip for each call |
 | The node's own replica | A node that is cut off never hears. One without shard 0 has no list. |
-| The list in every shard | A revocation is no longer atomic, and a node may hold no shard at all |
+| The list in every shard, read from a local replica | A node may hold no shard at all |
 | **A copy, confirmed every 250 ms and distrusted after 10 s** | Chosen |
 
-Ten revocations on three real processes reached every node in 45 to 264 ms. The price of the 10 s bound is that the loss of
-shard 0 stops clients of the other shards, since a node cannot tell that loss from its own isolation. It then answers
+Ten revocations on three real processes reached every node in 45 to 264 ms. The loss of shard 0 at first stopped the clients of every
+shard; [the others now keep copies](a-shard-without-a-quorum.md#credentials). A node that reaches none answers
 "unavailable", never "denied": a worker exits when it is denied. The root credential is a digest in each node's folder, so
 init and override need no list.
 

@@ -39,7 +39,7 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 		return nil, nil, status.Error(codes.PermissionDenied, refusal.Reason)
 	}
 	ctx, end := context.WithCancelCause(context.WithValue(ctx, callerKey{}, v.holder.Caller))
-	unwatch := context.AfterFunc(v.holder.ctx, func() { end(errRevoked) })
+	unwatch := context.AfterFunc(v.holder.ctx, func() { end(context.Cause(v.holder.ctx)) })
 	unwatchList := context.AfterFunc(v.confirmed.ctx, func() {
 		if needsFresh {
 			end(errUnconfirmed)
@@ -120,7 +120,7 @@ func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, pattern := mux.Handler(r)
 		if pattern == readyPattern && !k.view(digest{}).fresh() {
-			http.Error(w, "This node has not confirmed the credentials with shard 0. See tamp status.", http.StatusServiceUnavailable)
+			http.Error(w, "This node has not confirmed the credentials with any shard. See tamp status.", http.StatusServiceUnavailable)
 			return
 		}
 		if pageRules[pattern] != public {

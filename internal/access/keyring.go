@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ const (
 	refreshLimit = 4 * time.Second
 	// A caller that needs a read is sent elsewhere after this long.
 	callerPatience = time.Second
+	finishEvery    = time.Second
 	// maxListAge is the longest that a node which is cut off can miss a revocation. It outlasts any ordinary election.
 	maxListAge = 10 * time.Second
 )
@@ -35,7 +37,7 @@ var (
 	errRevoked       = status.Error(codes.Unauthenticated, "that credential has been revoked; ask an admin for a new one")
 	// Unavailable sends a client to another node. It has not been refused.
 	errUnconfirmed = status.Error(codes.Unavailable,
-		"this node cannot check the credential, because it reaches no leader of shard 0; try another node, or use the root credential")
+		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")
 )
 
 // Source is where a keyring learns the cluster's credentials.
@@ -44,6 +46,7 @@ type Source interface {
 	ListCredentials(context.Context, *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error)
 	// LocalCredentials needs no quorum. It may be behind, or nil.
 	LocalCredentials(context.Context) *tampv1.CredentialList
+	RevokeCredential(context.Context, *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error)
 }
 
 // Keyring is a node's copy of the credentials, so that a check costs a hash and no round trip.
@@ -56,6 +59,10 @@ type Keyring struct {
 	mu      sync.Mutex
 	stamp   uint64
 	holders map[digest]*holder
+	// copied is true if the holders came from copies, and so stamp says nothing of them.
+	copied bool
+	// unfinished names a credential that this node has seen revoked, and the latest list has not.
+	unfinished string
 	// confirmedAt is when the last read that succeeded began.
 	confirmedAt time.Time
 	// confirmed ends when the list gets too old, and with it every request that relied on the list.
@@ -68,17 +75,19 @@ type digest = [sha256.Size]byte
 
 type holder struct {
 	Caller
-	// It ends at revocation.
+	// It ends at revocation, or when the list no longer has it.
 	*lifetime
 }
 
+func (h *holder) revoked() bool { return errors.Is(context.Cause(h.ctx), errRevoked) }
+
 type lifetime struct {
 	ctx context.Context
-	end context.CancelFunc
+	end context.CancelCauseFunc
 }
 
 func newLifetime() *lifetime {
-	ctx, end := context.WithCancel(context.Background())
+	ctx, end := context.WithCancelCause(context.Background())
 	return &lifetime{ctx, end}
 }
 
@@ -90,7 +99,7 @@ func NewKeyring(secrets *Secrets, source Source, log *slog.Logger) *Keyring {
 		root: secrets.root, source: source, log: log,
 		hurry: make(chan struct{}, 1), confirmed: newLifetime(), nextRead: make(chan struct{}),
 	}
-	k.confirmed.end()
+	k.confirmed.end(errUnconfirmed)
 	return k
 }
 
@@ -98,6 +107,9 @@ func NewKeyring(secrets *Secrets, source Source, log *slog.Logger) *Keyring {
 func (k *Keyring) Run(ctx context.Context) {
 	expiry := time.AfterFunc(maxListAge, k.expire)
 	defer expiry.Stop()
+	var finishing sync.WaitGroup
+	defer finishing.Wait()
+	finishing.Go(func() { k.finishRevocations(ctx) })
 	for ctx.Err() == nil {
 		if began, confirmed := k.refresh(ctx); confirmed {
 			expiry.Reset(maxListAge - time.Since(began))
@@ -144,29 +156,62 @@ func (k *Keyring) refresh(ctx context.Context) (began time.Time, confirmed bool)
 func (k *Keyring) adopt(list *tampv1.CredentialList) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if list.Stamp == k.stamp {
+	if list.Stamp == k.stamp && !list.FromCopies && !k.copied {
 		return
 	}
+	k.unfinished = ""
 	holders := make(map[digest]*holder, len(list.Credentials))
 	for _, c := range list.Credentials {
 		var sum digest
 		copy(sum[:], c.Digest)
 		caller := callerWith(sum, c.Name, c.Role)
 		h := k.holders[sum]
-		if h != nil && h.Caller == caller && h.over() == c.Revoked {
+		switch {
+		case h != nil && h.revoked():
+			if !c.Revoked {
+				k.unfinished = c.Name
+			}
+		case h != nil && h.Caller == caller && !c.Revoked:
 			delete(k.holders, sum)
-		} else if h = (&holder{caller, newLifetime()}); c.Revoked {
-			h.end()
+		default:
+			if h = (&holder{caller, newLifetime()}); c.Revoked {
+				h.end(errRevoked)
+			}
 		}
 		holders[sum] = h
 	}
-	for _, gone := range k.holders {
-		if !gone.over() {
-			gone.end()
+	for sum, gone := range k.holders {
+		// Copies may lack a credential that is good, and a revocation that was never acknowledged.
+		missing := list.FromCopies && holders[sum] == nil
+		switch {
+		case missing && gone.revoked():
+			holders[sum] = gone
+		case missing:
+			gone.end(errUnconfirmed)
+		case !gone.over():
+			gone.end(errRevoked)
 			k.log.Info("a credential is revoked; ending its calls", "name", gone.Name)
 		}
 	}
-	k.stamp, k.holders = list.Stamp, holders
+	k.stamp, k.copied, k.holders = list.Stamp, list.FromCopies, holders
+}
+
+// finishRevocations repeats those that a shard missed while it was down. Otherwise a restart of this node would undo them.
+func (k *Keyring) finishRevocations(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(finishEvery):
+		}
+		k.mu.Lock()
+		name := k.unfinished
+		k.mu.Unlock()
+		if name != "" {
+			// The name stays until a list shows it revoked.
+			_, _ = k.source.RevokeCredential(ctx, &tampv1.RevokeCredentialRequest{Name: name})
+		}
+	}
 }
 
 func callerWith(sum digest, name string, role tampv1.Role) Caller {
@@ -178,8 +223,8 @@ func (k *Keyring) expire() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.confirmed.over() && time.Since(k.confirmedAt) >= maxListAge {
-		k.confirmed.end()
-		k.log.Warn("cannot confirm the credentials with shard 0; until then, only the root credential can do more than see status")
+		k.confirmed.end(errUnconfirmed)
+		k.log.Warn("cannot confirm the credentials with any shard; until then, only the root credential can do more than see status")
 	}
 }
 
@@ -188,13 +233,14 @@ type view struct {
 	holder      *holder // Nil if it is not in the list.
 	confirmed   *lifetime
 	confirmedAt time.Time
+	copied      bool
 	nextRead    <-chan struct{}
 }
 
 func (k *Keyring) view(sum digest) view {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.nextRead}
+	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.copied, k.nextRead}
 }
 
 // fresh also reads the clock, because a process that was paused may get here before its timer fires.
@@ -217,10 +263,10 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 		v = k.view(sum)
 	}
 	switch {
-	case v.holder == nil && !v.confirmedAt.Before(asked):
+	case v.holder == nil && !v.copied && !v.confirmedAt.Before(asked):
 		return v, errUnknownSecret
 	case v.holder != nil && v.holder.over():
-		return v, errRevoked
+		return v, context.Cause(v.holder.ctx)
 	case v.holder == nil || needsFresh && !v.fresh():
 		return v, errUnconfirmed
 	}

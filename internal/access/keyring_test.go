@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,7 @@ type cluster struct {
 	list, local *tampv1.CredentialList
 	cutOff      bool
 	reads       int
+	revoked     []string
 }
 
 func (c *cluster) ListCredentials(context.Context, *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error) {
@@ -31,6 +33,13 @@ func (c *cluster) ListCredentials(context.Context, *tampv1.ListCredentialsReques
 }
 
 func (c *cluster) LocalCredentials(context.Context) *tampv1.CredentialList { return c.local }
+
+func (c *cluster) RevokeCredential(_ context.Context, req *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revoked, c.list = append(c.revoked, req.Name), listOf(c.list.Stamp+2, true)
+	return c.list.Credentials[0], nil
+}
 
 func (c *cluster) set(cutOff bool, list *tampv1.CredentialList) (reads int) {
 	c.mu.Lock()
@@ -135,6 +144,45 @@ func TestACredentialThatIsLostFromHistoryEnds(t *testing.T) {
 		time.Sleep(refreshEvery + minRefreshGap)
 		if enter("a", admins, errUnknownSecret); session.Err() == nil {
 			t.Error("its session goes on")
+		}
+	})
+}
+
+func TestCopiesKeepACredentialWorkingAndDenyNoneThatTheyLack(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		session := enter("a", admins, nil)
+		c.set(false, &tampv1.CredentialList{FromCopies: true, Credentials: listOf(0, false).Credentials})
+		time.Sleep(2 * maxListAge)
+		if enter("a", admins, nil); session.Err() != nil {
+			t.Errorf("the session ended: %v", context.Cause(session))
+		}
+		enter("b", admins, errUnconfirmed)
+
+		// These shards could not revoke it, so it must not work.
+		c.set(false, &tampv1.CredentialList{FromCopies: true})
+		time.Sleep(refreshEvery + minRefreshGap)
+		if enter("a", admins, errUnconfirmed); !errors.Is(context.Cause(session), errUnconfirmed) {
+			t.Errorf("the session: %v", context.Cause(session))
+		}
+		c.set(false, listOf(1, false))
+		enter("a", admins, nil)
+	})
+}
+
+func TestARevocationSeenInACopyIsNeverUndoneAndIsFinished(t *testing.T) {
+	c := &cluster{list: &tampv1.CredentialList{FromCopies: true, Credentials: listOf(0, true).Credentials}}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		for _, list := range []*tampv1.CredentialList{{FromCopies: true}, {FromCopies: true, Credentials: listOf(0, false).Credentials}, listOf(1, false)} {
+			c.set(false, list)
+			for range 6 {
+				time.Sleep(finishEvery / 2)
+				enter("a", admins, errRevoked)
+			}
+		}
+		c.set(true, nil)
+		if !slices.Equal(c.revoked, []string{"a", "a"}) {
+			t.Errorf("the copies and then shard 0 should each be told once, but it revoked %q", c.revoked)
 		}
 	})
 }

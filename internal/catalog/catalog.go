@@ -162,6 +162,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.reincarnate(op.Reincarnate)
 	case *wire.Command_CreateCredential:
 		return c.createCredential(op.CreateCredential)
+	case *wire.Command_CopyCredential:
+		return c.copyCredential(op.CopyCredential)
 	case *wire.Command_RevokeCredential:
 		return c.revokeCredential(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// CredentialShard holds the cluster's credentials. It is where a command that names no table goes.
+	// CredentialShard decides on the cluster's credentials, and the other shards keep copies. It is where
+	// a command that names no table goes.
 	CredentialShard = 0
 	// RootName is that of the credential which each node knows from its own files.
 	RootName = "root"
@@ -26,7 +27,14 @@ const (
 // Credentials returns the list, which may be nil. It never changes: each command makes a new one.
 func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials }
 
-func checkCredential(req *tampv1.CreateCredentialRequest) error {
+// A credentialSpec is a request for a credential, or a copy of one.
+type credentialSpec interface {
+	GetName() string
+	GetRole() tampv1.Role
+	GetDigest() []byte
+}
+
+func checkCredential(req credentialSpec) error {
 	switch _, known := tampv1.Role_name[int32(req.GetRole())]; {
 	case !known || req.GetRole() == tampv1.Role_ROLE_UNSPECIFIED:
 		return errors.New("a credential needs a role: reader, writer, worker or admin")
@@ -47,8 +55,7 @@ func checkCredentialName(name string) error {
 }
 
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
-	list := slices.Clone(c.credentials.GetCredentials())
-	for _, old := range list {
+	for _, old := range c.credentials.GetCredentials() {
 		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
 		switch {
 		case sameName && sameSecret && old.Role == req.GetRole() && !old.Revoked:
@@ -59,6 +66,26 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS, "that secret belongs to %q; make a new one", old.Name)
 		}
 	}
+	return c.addCredential(&tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()})
+}
+
+// copyCredential never undoes a revocation, so copies may come late, twice and in any order.
+func (c *Catalog) copyCredential(copied *tampv1.Credential) *wire.Outcome {
+	list := c.credentials.GetCredentials()
+	i := slices.IndexFunc(list, func(old *tampv1.Credential) bool { return bytes.Equal(old.Digest, copied.Digest) })
+	if i < 0 {
+		return c.addCredential(copied)
+	}
+	if list[i].Revoked {
+		return &wire.Outcome{Credential: list[i]}
+	}
+	list = slices.Clone(list)
+	list[i] = copied
+	return c.changeCredentials(list, copied)
+}
+
+func (c *Catalog) addCredential(made *tampv1.Credential) *wire.Outcome {
+	list := slices.Clone(c.credentials.GetCredentials())
 	if len(list) >= maxCredentials {
 		oldest := slices.IndexFunc(list, (*tampv1.Credential).GetRevoked)
 		if oldest < 0 {
@@ -66,18 +93,23 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 		}
 		list = slices.Delete(list, oldest, oldest+1)
 	}
-	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()}
 	return c.changeCredentials(append(list, made), made)
 }
 
 func (c *Catalog) revokeCredential(name string) *wire.Outcome {
 	list := slices.Clone(c.credentials.GetCredentials())
-	i := slices.IndexFunc(list, func(old *tampv1.Credential) bool { return old.Name == name })
-	if i < 0 {
+	var revoked *tampv1.Credential
+	// Copies can share a name, if shard 0 has forgotten the first.
+	for i, old := range list {
+		if old.Name == name {
+			revoked = overlay(old, &tampv1.Credential{Revoked: true})
+			list[i] = revoked
+		}
+	}
+	if revoked == nil {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no credential %q", name)
 	}
-	list[i] = overlay(list[i], &tampv1.Credential{Revoked: true})
-	return c.changeCredentials(list, list[i])
+	return c.changeCredentials(list, revoked)
 }
 
 // The stamp hashes every change so far. A counter would repeat its values after a loss of history.

@@ -11,6 +11,23 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+func TestCopiesOfACredentialEndRevokedInAnyOrder(t *testing.T) {
+	copyOf := func(revoked bool) *wire.Command {
+		copied := &tampv1.Credential{Name: "a", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32), Revoked: revoked}
+		return &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: copied}}
+	}
+	byName := &wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: &tampv1.RevokeCredentialRequest{Name: "a"}}}
+	for i, commands := range [][]*wire.Command{
+		{copyOf(false), copyOf(true)}, {copyOf(true), copyOf(false)}, {copyOf(false), byName, copyOf(false)},
+	} {
+		c := catalog.New(1, 1, nil)
+		c.Apply(&wire.Entry{Commands: commands})
+		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
+			t.Errorf("order %d left %v", i, list)
+		}
+	}
+}
+
 func TestARevocationOutlastsASnapshotAndALateRetry(t *testing.T) {
 	request := &tampv1.CreateCredentialRequest{Name: "a", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}
 	create := &wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: request}}

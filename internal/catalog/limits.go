@@ -69,6 +69,8 @@ func Check(cmd *wire.Command) error {
 		return nil
 	case *wire.Command_CreateCredential:
 		return checkCredential(op.CreateCredential)
+	case *wire.Command_CopyCredential:
+		return checkCredential(op.CopyCredential)
 	case *wire.Command_RevokeCredential:
 		return checkCredentialName(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:

@@ -169,6 +169,7 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.do(`configure {settings {backups_kept: 5 blocked {builds: "bad-%s"}}}`, round)
 	s.imports(round)
 	if s.Shard() != 0 {
+		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)
 		s.do(`backup {kind: KIND_FOLLOW number: %d holds {cluster: %d number: %[1]d request: 1}}`, backupNumber, cluster)
 		return
 	}

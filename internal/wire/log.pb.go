@@ -97,6 +97,7 @@ type Command struct {
 	//	*Command_Backup
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
+	//	*Command_CopyCredential
 	//	*Command_CreateTable
 	//	*Command_AlterTable
 	//	*Command_DropTable
@@ -290,6 +291,15 @@ func (x *Command) GetRevokeCredential() *v1.RevokeCredentialRequest {
 	return nil
 }
 
+func (x *Command) GetCopyCredential() *v1.Credential {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CopyCredential); ok {
+			return x.CopyCredential
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateTable() *v1.CreateTableRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateTable); ok {
@@ -442,6 +452,11 @@ type Command_RevokeCredential struct {
 	RevokeCredential *v1.RevokeCredentialRequest `protobuf:"bytes,41,opt,name=revoke_credential,json=revokeCredential,proto3,oneof"`
 }
 
+type Command_CopyCredential struct {
+	// What shard 0 has decided of a credential, for another shard to keep.
+	CopyCredential *v1.Credential `protobuf:"bytes,42,opt,name=copy_credential,json=copyCredential,proto3,oneof"`
+}
+
 type Command_CreateTable struct {
 	CreateTable *v1.CreateTableRequest `protobuf:"bytes,16,opt,name=create_table,json=createTable,proto3,oneof"`
 }
@@ -507,6 +522,8 @@ func (*Command_Backup) isCommand_Op() {}
 func (*Command_CreateCredential) isCommand_Op() {}
 
 func (*Command_RevokeCredential) isCommand_Op() {}
+
+func (*Command_CopyCredential) isCommand_Op() {}
 
 func (*Command_CreateTable) isCommand_Op() {}
 
@@ -1095,8 +1112,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xff\n" +
-	"\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xbf\v\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1114,7 +1130,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
-	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12@\n" +
+	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12>\n" +
+	"\x0fcopy_credential\x18* \x01(\v2\x13.tamp.v1.CredentialH\x00R\x0ecopyCredential\x12@\n" +
 	"\fcreate_table\x18\x10 \x01(\v2\x1b.tamp.v1.CreateTableRequestH\x00R\vcreateTable\x12=\n" +
 	"\valter_table\x18\x11 \x01(\v2\x1a.tamp.v1.AlterTableRequestH\x00R\n" +
 	"alterTable\x12:\n" +
@@ -1204,17 +1221,18 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*BackupStep)(nil),                 // 15: tamp.wire.BackupStep
 	(*v1.CreateCredentialRequest)(nil), // 16: tamp.v1.CreateCredentialRequest
 	(*v1.RevokeCredentialRequest)(nil), // 17: tamp.v1.RevokeCredentialRequest
-	(*v1.CreateTableRequest)(nil),      // 18: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 19: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 20: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 22: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 23: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 24: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 25: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 26: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 27: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 28: tamp.v1.PollRequest
+	(*v1.Credential)(nil),              // 18: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 19: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 20: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 21: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 22: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 23: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 24: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 25: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 26: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 27: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 28: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 29: tamp.v1.PollRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1233,23 +1251,24 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	15, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
 	16, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
 	17, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	18, // 16: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	19, // 17: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	20, // 18: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	21, // 19: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	22, // 20: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	23, // 21: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 22: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	24, // 23: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	25, // 24: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	26, // 25: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	27, // 26: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	28, // 27: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 16: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	19, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	20, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	21, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	22, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	23, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	24, // 22: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 23: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	25, // 24: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	26, // 25: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	27, // 26: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	28, // 27: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	29, // 28: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1274,6 +1293,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Backup)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),
+		(*Command_CopyCredential)(nil),
 		(*Command_CreateTable)(nil),
 		(*Command_AlterTable)(nil),
 		(*Command_DropTable)(nil),

@@ -306,7 +306,10 @@ type CredentialList struct {
 	// Oldest first.
 	Credentials []*Credential `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// Differs between any two lists. 0 until the first credential is made.
-	Stamp         uint64 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Shard 0 did not answer, so this joins the other shards' copies, and has no stamp. It has every revocation
+	// that was acknowledged, but may lack a credential that was made while those shards were down.
+	FromCopies    bool `protobuf:"varint,3,opt,name=from_copies,json=fromCopies,proto3" json:"from_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +358,13 @@ func (x *CredentialList) GetStamp() uint64 {
 	return 0
 }
 
+func (x *CredentialList) GetFromCopies() bool {
+	if x != nil {
+		return x.FromCopies
+	}
+	return false
+}
+
 var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
@@ -374,10 +384,12 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +
 	"\vknown_stamp\x18\x01 \x01(\x06R\n" +
-	"knownStamp\"]\n" +
+	"knownStamp\"~\n" +
 	"\x0eCredentialList\x125\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x13.tamp.v1.CredentialR\vcredentials\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x06R\x05stamp*_\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x1f\n" +
+	"\vfrom_copies\x18\x03 \x01(\bR\n" +
+	"fromCopies*_\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0f\n" +

@@ -86,6 +86,7 @@ type TampClient interface {
 	SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error)
 	// Succeeds if this very credential exists, so a retry is safe.
 	CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
+	// Succeeds once every shard has the revocation. Until then it holds in those that do; repeat it.
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
@@ -464,6 +465,7 @@ type TampServer interface {
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// Succeeds if this very credential exists, so a retry is safe.
 	CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error)
+	// Succeeds once every shard has the revocation. Until then it holds in those that do; repeat it.
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
