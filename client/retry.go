@@ -92,6 +92,7 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 		}()
 		var signs int64
 		for silent := pingInterval; sleep(ctx, tick); silent += tick {
+			yieldTick()
 			if now := responses.Load() + statuses.Load(); now != signs {
 				signs, silent = now, 0
 			} else if silent >= patience {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,6 +127,7 @@ func (st *stream) watch(ctx context.Context, r *route) {
 			return
 		case <-ticker.C:
 		}
+		yieldTick()
 		age, silent, calm = age+tick, silent+tick, calm+tick
 		if st.heard.Swap(false) {
 			silent = 0
@@ -157,6 +159,10 @@ func (st *stream) watch(ctx context.Context, r *route) {
 		}
 	}
 }
+
+// yieldTick makes a tick wait where goroutines that the network wakes do. A timer puts its goroutine ahead of
+// them, so in a starved process ticks would go on for seconds while the node's answer lay unread.
+func yieldTick() { runtime.Gosched() }
 
 // scout ends the stream once its node says "elsewhere" and another is ready. If the leader is only slow,
 // no node is ready, and moving would slow it further.
