@@ -67,6 +67,16 @@ func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 	return c.describeLease(l)
 }
 
+// Committed returns the outcome of a result whose token has committed, which no later entry changes. Otherwise it returns nil.
+func (c *Catalog) Committed(result *wire.Result) *wire.Outcome {
+	if token := result.GetToken(); token != nil && c.leases.byCounter[token.GetCounter()] == nil {
+		if _, earlier, _ := c.findLease(0, token); earlier.end() == endCommitted {
+			return c.commit(0, result)
+		}
+	}
+	return nil
+}
+
 func (c *Catalog) openLease(l *lease) *wire.Outcome {
 	c.lastCounter++
 	l.counter = c.lastCounter

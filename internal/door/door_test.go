@@ -192,6 +192,24 @@ func TestADoorWithoutALeaderEndsPollsOnTimeAndSendsClientsElsewhere(t *testing.T
 	}
 }
 
+func TestAStarvedLeaderSendsNobodyElsewhereUntilItStops(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.open(1)
+	for number := range uint64(5) {
+		echo := r.now.Milliseconds()
+		r.wait(time.Second)
+		r.Report(r.now, 1, &wire.Report{Term: 1, Number: number + 1, Door: r.boot, EchoMs: echo, LagMs: 500})
+		r.wait(500 * time.Millisecond)
+		if r.call(s); r.elsewhere {
+			t.Fatal("a door sent its client away from a leader that is as slow for every door")
+		}
+	}
+	r.wait(lagRounds * 500 * time.Millisecond)
+	if r.call(s); !r.elsewhere {
+		t.Fatal("a door kept its client long after its leader fell silent")
+	}
+}
+
 func TestARetryGoesToAnotherWorkerIfOneIsIdle(t *testing.T) {
 	for _, alone := range []bool{false, true} {
 		r, want := newRig(t, 1), uint64(1)

@@ -12,6 +12,9 @@ const (
 	silentAfter = 200 * time.Millisecond
 	// Clients are sent elsewhere after this long without an echo. It is longer than an election.
 	unreachableAfter = 750 * time.Millisecond
+	// A starved leader is as slow for every door, and a client that moved would lose its place in the queue. Its
+	// echo waits for one round to end and another to run, the next echo takes a third, and rounds vary.
+	lagRounds = 6
 	// A command goes again only if a message was lost since it was sent, and no sooner than this. Copies for
 	// a leader that is merely slow would make it slower still.
 	firstResend   = 300 * time.Millisecond
@@ -124,7 +127,8 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4
 	if mine {
-		l.reachableUntil = max(l.reachableUntil, time.Duration(r.GetEchoMs())*time.Millisecond+unreachableAfter)
+		echo := time.Duration(r.GetEchoMs()+lagRounds*int64(r.GetLagMs())) * time.Millisecond
+		l.reachableUntil = max(l.reachableUntil, echo+unreachableAfter)
 	}
 }
 

@@ -23,6 +23,7 @@ type shardHost struct {
 	members   []uint64
 	logger    *slog.Logger
 	mailbox   *mailbox
+	standIn   *standIn
 	snapshots logstore.Snapshots
 	// The replica has one write out at a time, and gathers the next meanwhile.
 	writes chan *replica.Write
@@ -50,6 +51,7 @@ func newShardHost(n *Node, m *member, id uint32) *shardHost {
 		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
 		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), writes: make(chan *replica.Write, 1), loaded: make(chan struct{}),
 	}
+	h.standIn = newStandIn(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
 	h.narrator = narrator{logger: h.logger, member: m}
 	h.view.Store(&view{status: &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}})
 	return h
@@ -70,12 +72,13 @@ func (h *shardHost) run() {
 	h.shard = shard.New(n.now(), shard.Config{
 		Genesis: h.member.genesis,
 		Shard:   h.id,
-		Replica: replica.Config{ID: h.member.id, Members: h.members, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
+		Replica: replica.Config{ID: h.member.id, Members: h.members, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
 	}, boot, h)
 	close(h.loaded)
 	h.disk.Go(func() { h.writeLog(log, marker) })
 	h.disk.Go(func() { h.watchLog(log) })
 	h.mailbox.run(n.ctx.Done(), n.now, h)
+	h.standIn.stop()
 
 	h.disk.Wait()
 	if err = log.Close(); marker != nil {
@@ -87,6 +90,7 @@ func (h *shardHost) run() {
 }
 
 func (h *shardHost) tick(now time.Duration) {
+	h.standIn.tick()
 	h.shard.Tick(now)
 	h.publish(now)
 	h.narrator.observe(now, h.shard.Replica().Status())
@@ -111,7 +115,10 @@ func (h *shardHost) isLoaded() bool {
 }
 
 // Send implements replica.Env.
-func (h *shardHost) Send(to uint64, m *wire.ReplicaMessage) { h.member.transport.Send(to, h.id, m) }
+func (h *shardHost) Send(to uint64, m *wire.ReplicaMessage) {
+	h.standIn.note(to, m)
+	h.member.transport.Send(to, h.id, m)
+}
 
 // Report implements shard.Env.
 func (h *shardHost) Report(to uint64, r *wire.Report) {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -92,13 +93,13 @@ func (c *Census) Proof() (Proof, bool) {
 	}
 }
 
-// Trust makes the replies so far count as a proof, on an operator's word.
-func (c *Census) Trust() error {
+// Trust makes the replies so far count as a proof, on an operator's word. It reports false if they are too few.
+func (c *Census) Trust() bool {
 	if !c.trustworthy() {
-		return fmt.Errorf("cannot override: %s", c)
+		return false
 	}
 	c.trusting = true
-	return nil
+	return true
 }
 
 // trustworthy reports whether an override has enough to go on.
@@ -107,16 +108,23 @@ func (c *Census) trustworthy() bool {
 	return held >= c.majority() || c.complete() && held > 0
 }
 
-// String tells the operator why there is no proof, and what to do.
-func (c *Census) String() string {
-	held := c.holding()
+// Explain tells the operator why there is no proof, and what to do.
+func (c *Census) Explain(name func(member uint64) string) string {
+	var names []string
+	for _, member := range c.Missing() {
+		names = append(names, name(member))
+	}
+	held, missing, them := c.holding(), strings.Join(names, ", "), "them"
+	if len(names) == 1 {
+		them = "it"
+	}
 	switch {
 	case !c.complete() && c.trustworthy():
-		return fmt.Sprintf("no reply from members %v. Start them; if they are lost for good, override, "+
-			"which trusts the disks that replied and may lose acknowledged changes", c.Missing())
+		return fmt.Sprintf("no reply from %s. Start %s; only if that can never be done, override, "+
+			"which trusts the disks that replied and may lose acknowledged changes", missing, them)
 	case !c.complete():
-		return fmt.Sprintf("no reply from members %v, and only %d of %d disks are known to hold data. "+
-			"Start those members, with empty disks if theirs are lost", c.Missing(), held, len(c.members))
+		return fmt.Sprintf("no reply from %s, and only %d of %d disks are known to hold data. "+
+			"Start %s, with an empty disk in place of any that is lost", missing, held, len(c.members), them)
 	case held > 0:
 		return fmt.Sprintf("%d of %d disks are empty, damaged or old copies, so acknowledged changes may be lost. "+
 			"Bring the right disks back, or override to go on with what is left",

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ func (r *Replica) Override(_ time.Duration) error {
 	if r.census == nil || r.copying != nil {
 		return nil
 	}
-	if err := r.census.Trust(); err != nil {
-		return err
+	if !r.census.Trust() {
+		return errors.New("cannot override: " + r.census.Explain(r.name))
 	}
 	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.cfg.ID
 	r.disk.dirty = true

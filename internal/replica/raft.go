@@ -87,6 +87,12 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	}
 }
 
+// IsHeartbeat reports whether a message is a leader's heartbeat, or the reply to one.
+func IsHeartbeat(m *wire.ReplicaMessage) bool {
+	kind := pb.MessageType(m.GetRaft().GetType())
+	return kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp
+}
+
 // fromLeader returns an empty message, as the leader of a term might have sent it.
 func (r *Replica) fromLeader(kind pb.MessageType, leader, term uint64) *pb.Message {
 	return &pb.Message{Type: &kind, From: &leader, To: &r.cfg.ID, Term: &term}

@@ -42,7 +42,7 @@ func TestAfterAPowerCutTheGroupWaitsForEveryMemberAndNamesIt(t *testing.T) {
 	w.powerCut()
 	w.nodes[0].start()
 	w.nodes[2].start()
-	w.require(t, w.nodes[0].waits("no reply from members [2]"), "the member did not wait")
+	w.require(t, w.nodes[0].waits("no reply from n2."), "the member did not wait")
 	w.require(t, slices.Equal(w.nodes[2].replica.Status().WaitingFor, []uint64{2}), "the missing member is not named")
 	w.nodes[1].start()
 	w.require(t, w.progresses(time.Second) && len(w.history) == 1, "the group did not resume")
@@ -70,7 +70,7 @@ func forgetCommits(w *world) {
 func TestARolledBackMemberWaitsForTheOnlyCopy(t *testing.T) {
 	w := running(t, 1, 3)
 	forgetCommits(w)
-	w.require(t, w.nodes[1].waits("no reply from members [1]") && w.leader() == nil, "the two went on without the entries")
+	w.require(t, w.nodes[1].waits("no reply from n1.") && w.leader() == nil, "the two went on without the entries")
 	w.nodes[0].start()
 	w.require(t, w.progresses(2*time.Second), "the group did not resume")
 }
@@ -122,7 +122,7 @@ func TestAnOverrideNeedsAMajorityOfDisksWithData(t *testing.T) {
 	w.nodes[0].crash()
 	w.nodes[1].loseDisk(fakeDisk{})
 	w.nodes[1].start()
-	w.require(t, w.nodes[1].waits("Start those members") && w.nodes[1].override() != nil, "one disk of three was trusted")
+	w.require(t, w.nodes[1].waits("Start it, with an empty disk") && w.nodes[1].override() != nil, "one disk of three was trusted")
 }
 
 func TestAMajorityOfLostDisksNeedsAnOverrideEvenAfterAnotherInit(t *testing.T) {
@@ -210,7 +210,7 @@ func TestAReplacedMachineThatReturnsMustRecover(t *testing.T) {
 	w.heal()
 	n.start()
 	w.nodes[2].start()
-	w.require(t, n.waits("no reply from members [1]"), "the old machine took part without the replacement's entries")
+	w.require(t, n.waits("no reply from n1."), "the old machine took part without the replacement's entries")
 }
 
 func TestMessagesFromBeforeARecoveryAreRefused(t *testing.T) {

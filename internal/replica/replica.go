@@ -177,9 +177,9 @@ func (r *Replica) Status() Status {
 	}
 	switch {
 	case r.copying != nil:
-		s.Recovery = fmt.Sprintf("copying the log of member %d", r.copying.Donor)
+		s.Recovery = "copying the log of " + r.name(r.copying.Donor)
 	case r.census != nil:
-		s.WaitingFor, s.Recovery = r.census.Missing(), r.census.String()
+		s.WaitingFor, s.Recovery = r.census.Missing(), r.census.Explain(r.name)
 	case r.raft == nil:
 		s.Recovery = "waiting for its own disk"
 	case r.leads():
@@ -190,6 +190,13 @@ func (r *Replica) Status() Status {
 		s.State = tampv1.ReplicaState_REPLICA_STATE_CANDIDATE
 	}
 	return s
+}
+
+func (r *Replica) name(member uint64) string {
+	if r.cfg.Name == nil {
+		return fmt.Sprint("member ", member)
+	}
+	return r.cfg.Name(member)
 }
 
 func (r *Replica) peer(id uint64) *peer {

@@ -30,10 +30,11 @@ const blockedRetryMs = 2000
 // A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
 type leader struct {
 	*Shard
-	term         uint64
-	clock        leaseClock
-	began        time.Duration
-	rebalancedAt time.Duration
+	term          uint64
+	clock         leaseClock
+	began         time.Duration
+	rebalancedAt  time.Duration
+	tickedAt, lag time.Duration
 
 	doors    []*doorLink
 	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
@@ -63,7 +64,7 @@ type proposal struct {
 
 func newLeader(s *Shard, term uint64) *leader {
 	l := &leader{
-		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now,
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now, tickedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
 	for _, m := range s.cfg.Genesis.GetMembers() {
@@ -87,6 +88,9 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.receiveClaim(r, claim)
 		} else if cmd.GetRenew() != nil {
 			l.renewals = append(l.renewals, r)
+		} else if earlier := l.catalog.Committed(cmd.GetResult()); earlier != nil {
+			// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
+			l.answer(r, earlier)
 		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
 			l.throttledCalls++
 			l.answer(r, refusal)

@@ -103,6 +103,17 @@ func TestRenewalsShareOneEntryAheadOfResults(t *testing.T) {
 	}
 }
 
+// After a failover, results whose verdicts were lost waited in one queue, behind every other late copy.
+func TestACopyOfACommittedResultIsAnsweredWithoutTheLog(t *testing.T) {
+	l, tokens := newLone(t, 1)
+	version := l.do(t, commitOf(tokens[0])).GetVerdict().GetVersion()
+	again := l.send(commitOf(tokens[0]))
+	l.Advance(l.now)
+	if got := l.outcomes[again].GetVerdict(); got.GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED || got.GetVersion() != version {
+		t.Fatalf("before any sync, the copy got %v", got)
+	}
+}
+
 func TestAResultThatWaitedPastItsLeaseSurvivesAChangeOfLeader(t *testing.T) {
 	l, tokens := newLone(t, 12*entryLimit.Items)
 	for _, token := range tokens {

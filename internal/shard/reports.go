@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -11,6 +12,8 @@ const (
 	heartbeatEvery = 50 * time.Millisecond
 	// A door pings every 100 ms. One that has not been heard for this long is no place to send clients.
 	doorSilence = 500 * time.Millisecond
+	// A loop that is slower than this is as good as stuck.
+	maxLag = time.Second
 	// A report ends once it has this many bytes of outcomes.
 	maxReportBytes = 1 << 20
 )
@@ -62,6 +65,12 @@ func (l *leader) answer(r request, outcome *wire.Outcome) {
 	}
 }
 
+// measureLag is called at each tick. It keeps a moving average, so one pause is forgotten within a few ticks.
+func (l *leader) measureLag() {
+	late := min(max(l.now-l.tickedAt-replica.TickInterval, 0), maxLag)
+	l.lag, l.tickedAt = l.lag+(late-l.lag)/4, l.now
+}
+
 // beat brings the next reports forward to leave with Raft's heartbeats, so that an idle member wakes once for both.
 func (l *leader) beat() {
 	for _, link := range l.doors {
@@ -95,7 +104,7 @@ func (l *leader) report() (more bool) {
 			link.reports++
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
-				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach,
+				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
 			})
 		}
 	}

@@ -104,6 +104,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.beat()
 	}
 	if s.leader != nil {
+		s.leader.measureLag()
 		s.leader.rebalance()
 	}
 }

@@ -67,7 +67,8 @@ func (s *Service) check(g *wire.Greeting) error {
 		return status.Errorf(codes.PermissionDenied, "that node belongs to cluster %016x, not %016x; check its address and data folder",
 			genesis.ClusterId, g.GetClusterId())
 	case g.To != s.receiver.ID():
-		return status.Errorf(codes.PermissionDenied, "that node is member %d, not %d; check its address and data folder", s.receiver.ID(), g.To)
+		return status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
+			genesis.Members[s.receiver.ID()-1].Name)
 	case g.From == 0 || g.From == g.To || g.From > uint64(len(genesis.Members)):
 		return status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
 	}

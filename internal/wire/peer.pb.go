@@ -134,7 +134,9 @@ type Report struct {
 	// So a door that sees no gap knows that nothing was lost, however slow the leader is.
 	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	// The most shards that any door which the leader has lately heard reaches.
-	BestReach     uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
+	BestReach uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
+	// How late the leader's ticks have been of late. An echo that is older for that reason says nothing of the door's link.
+	LagMs         uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Report) GetNumber() uint64 {
 func (x *Report) GetBestReach() uint32 {
 	if x != nil {
 		return x.BestReach
+	}
+	return 0
+}
+
+func (x *Report) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
 	}
 	return 0
 }
@@ -434,7 +443,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05reach\x18\a \x01(\rR\x05reach\"\xf0\x01\n" +
+	"\x05reach\x18\a \x01(\rR\x05reach\"\x87\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -444,7 +453,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\x12\x16\n" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
-	"best_reach\x18\b \x01(\rR\tbestReach\"3\n" +
+	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"3\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xd0\x03\n" +
