@@ -61,7 +61,7 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if err != nil {
 		return nil, err
 	}
-	answer := door.AnswerOf(outcomes[0], new(catalog.Unpacker))
+	answer := door.AnswerOf(outcomes[0], new(catalog.InputEncoder))
 	if answer.Refusal != nil {
 		return answer, statusOfRefusal(answer.Refusal)
 	}

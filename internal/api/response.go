@@ -13,12 +13,12 @@ import (
 // A response grows past this only to carry a single answer.
 const maxResponseBytes = 1 << 20
 
-// A response is a SessionResponse that is encoded answer by answer, so that every grant's inputs are
-// unpacked into the same memory.
+// A response is a SessionResponse that is encoded answer by answer, so that all its grants' inputs pass
+// through the same memory.
 type response struct {
-	encoded  []byte
-	part     tampv1.SessionResponse
-	unpacker catalog.Unpacker
+	encoded []byte
+	part    tampv1.SessionResponse
+	inputs  catalog.InputEncoder
 }
 
 var responses = sync.Pool{New: func() any { return new(response) }}
@@ -31,7 +31,7 @@ func (r *response) fill(elsewhere bool, refused []*tampv1.Answer, outcomes []*wi
 		if n < len(refused) {
 			r.part.Answers = append(r.part.Answers[:0], refused[n])
 		} else {
-			r.part.Answers = append(r.part.Answers[:0], door.AnswerOf(outcomes[n-len(refused)], &r.unpacker))
+			r.part.Answers = append(r.part.Answers[:0], door.AnswerOf(outcomes[n-len(refused)], &r.inputs))
 		}
 		before := len(r.encoded)
 		if r.encoded, err = codec.Append(r.encoded, &r.part); len(r.encoded) > maxResponseBytes && n > 0 {

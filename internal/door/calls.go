@@ -67,14 +67,14 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 }
 
 // AnswerOf turns an outcome into the client's answer, and takes the outcome over.
-// A job's inputs last until the unpacker's next use.
-func AnswerOf(outcome *wire.Outcome, u *catalog.Unpacker) *tampv1.Answer {
+// A job's inputs are in it as bytes, which last until the encoder's next use, so the answer is fit only to be marshalled.
+func AnswerOf(outcome *wire.Outcome, inputs *catalog.InputEncoder) *tampv1.Answer {
 	lease := outcome.GetLease()
 	if lease != nil {
 		lease.TableId = outcome.GetTableId()
 		lease.Prefix = catalog.Prefix(outcome.GetRoot(), outcome.GetTableId(), lease.GetToken())
 		if job := lease.GetJob(); job != nil {
-			job.Inputs = u.Unpack(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId())
+			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId()))
 		}
 	}
 	return &tampv1.Answer{Id: outcome.GetId(), Lease: lease, Verdict: outcome.GetVerdict(), Refusal: outcome.GetRefusal()}

@@ -227,7 +227,7 @@ func (st *stream) respond(outcomes []*wire.Outcome, elsewhere bool) {
 	}
 	response := &tampv1.SessionResponse{Elsewhere: elsewhere}
 	for _, outcome := range outcomes {
-		response.Answers = append(response.Answers, door.AnswerOf(outcome, new(catalog.Unpacker)))
+		response.Answers = append(response.Answers, door.AnswerOf(outcome, new(catalog.InputEncoder)))
 	}
 	data := c.encode(response)
 	st.carry(c.process, &st.down, func() {

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Unpack returns packed runs of a table as the API gives them.
+func Unpack(packed, root string, table uint64) []*tampv1.Run {
+	job := &tampv1.Job{}
+	if err := job.UnmarshalVT(new(InputEncoder).Encode(packed, root, table)); err != nil {
+		panic(err)
+	}
+	return job.GetInputs()
+}
+
+// An InputEncoder marshals the inputs of jobs. The zero value is ready.
+type InputEncoder struct {
+	runs runEncoder
+	job  []byte
+}
+
+// Encode returns packed runs as a marshalled tampv1.Job that has only inputs. The bytes are reused.
+func (e *InputEncoder) Encode(packed, root string, table uint64) []byte {
+	r := &e.runs
+	r.folder, r.from, r.prefix, e.job = folder{root, table}, imported, r.prefix[:0], e.job[:0]
+	for run := range eachRun(packed) {
+		r.encode(run)
+		e.job = appendString(append(e.job, tag(3, protowire.BytesType)), r.run)
+	}
+	return e.job
+}
+
+// A runEncoder goes from packed runs straight to the API's bytes, since making messages on the way
+// costs several times as much. The field numbers are those of tampv1.Run and tampv1.File.
+type runEncoder struct {
+	folder
+	builds []string
+	keep   func(*file) bool // Nil keeps all.
+
+	from      origin
+	prefix    []byte // Of from's paths. An imported file has none.
+	run, file []byte
+}
+
+// encode fills e.run, and reports whether it has any file.
+func (e *runEncoder) encode(run *Run) bool {
+	if from := run.origin(); from != e.from {
+		e.from, e.prefix = from, e.appendPrefix(e.prefix[:0], from)
+	}
+	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
+	empty := len(b)
+	for f := range run.files() {
+		if e.keep == nil || e.keep(f) {
+			e.file = e.appendFile(e.file[:0], f)
+			b = appendString(append(b, tag(3, protowire.BytesType)), e.file)
+		}
+	}
+	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildOf(run, e.builds))
+	return len(b) > empty
+}
+
+func (e *runEncoder) appendFile(b []byte, f *file) []byte {
+	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.name)))
+	b = append(append(b, e.prefix...), f.name...)
+	b = appendNumberField(appendNumberField(b, 2, f.bytes), 3, f.rows)
+	b = appendTextField(appendTextField(b, 4, f.minKey), 5, f.maxKey)
+	if f.hasDigest {
+		b = binary.LittleEndian.AppendUint64(append(b, tag(6, protowire.Fixed64Type)), f.digest)
+	}
+	return appendTextField(b, 7, f.blob)
+}
+
+// tag is one byte for fields up to 15.
+func tag(field byte, kind protowire.Type) byte { return field<<3 | byte(kind) }
+
+func appendNumberField(b []byte, field byte, v uint64) []byte {
+	if v == 0 {
+		return b
+	}
+	return binary.AppendUvarint(append(b, tag(field, protowire.VarintType)), v)
+}
+
+func appendTextField(b []byte, field byte, s string) []byte {
+	if s == "" {
+		return b
+	}
+	return appendString(append(b, tag(field, protowire.BytesType)), s)
+}
