@@ -121,18 +121,32 @@ func free(t *catalog.Table, run *catalog.Run) bool {
 	return t.Mergeable(run) && !t.Reserved(run.Position)
 }
 
+// A stretchFinder is shown runs in a listing's order, and leaves a fresh hint at the start of each stretch.
+type stretchFinder struct {
+	previous catalog.Place
+	length   int
+}
+
+func (s *stretchFinder) see(d *Dispatcher, of *catalog.Table, run *catalog.Run) {
+	if run.Cell != s.previous.Cell {
+		s.length = 0
+	}
+	if !free(of, run) {
+		s.length = 0
+	} else if s.length++; s.length == 2 {
+		d.table(of).addFresh(hint{Place: s.previous, since: d.now})
+	}
+	s.previous = run.Place
+}
+
 // Freed implements catalog.Observer.
 func (d *Dispatcher) Freed(of *catalog.Table, around []catalog.Run) {
 	if !of.Merging() {
 		return
 	}
-	length := 0
+	var stretches stretchFinder
 	for i := range around {
-		if !free(of, &around[i]) {
-			length = 0
-		} else if length++; length == 2 {
-			d.table(of).addFresh(hint{Place: around[i-1].Place, since: d.now})
-		}
+		stretches.see(d, of, &around[i])
 	}
 	if !pressed(of) {
 		return
@@ -168,17 +182,8 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	if !t.Merging() {
 		return
 	}
-	var previous catalog.Place
-	length := 0
+	var stretches stretchFinder
 	for run := range t.Runs {
-		if run.Cell != previous.Cell {
-			length = 0
-		}
-		if !free(of, run) {
-			length = 0
-		} else if length++; length == 2 {
-			t.addFresh(hint{Place: previous, since: d.now})
-		}
-		previous = run.Place
+		stretches.see(d, of, run)
 	}
 }
