@@ -6,13 +6,14 @@ package batcher
 
 import "slices"
 
-// Apart, added to a table's number, names a second queue of that table, with turns and a share of its own.
+// Apart, added to a table's number, names a second queue of that table, with a share of its own. Such queues
+// take turns only among themselves, and together get half of an entry, however many others are waiting.
 const Apart = 1 << 63
 
 // A Batcher queues items by table. The zero Batcher is empty.
 type Batcher[T any] struct {
 	queues map[uint64]*queue[T]
-	turns  []*queue[T] // The queues that have items, next first.
+	turns  [2][]*queue[T] // The queues that have items, next first: the plain ones, and those apart.
 	spare  []*queue[T]
 	size   Size
 	cuts   int // Those that took something.
@@ -73,7 +74,7 @@ func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
 		}
 		q.table = table
 		b.queues[table] = q
-		b.turns = append(b.turns, q)
+		b.takeTurn(q)
 	}
 	if len(q.items) == cap(q.items) && q.next > 0 {
 		// Growing would copy the taken ones too, for as long as the queue never empties.
@@ -84,18 +85,30 @@ func (b *Batcher[T]) Add(table uint64, item T, bytes int) {
 	b.size.Bytes += bytes
 }
 
+func (b *Batcher[T]) takeTurn(q *queue[T]) {
+	b.turns[q.table/Apart] = append(b.turns[q.table/Apart], q)
+}
+
 // Cut appends items to batch, a few from each table in turn, until they reach the limit or each table has its share.
 func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	var served []*queue[T]
-	b.cuts += min(len(b.turns), 1)
-	alone := b.cuts-b.lastSince > aloneAfterCuts && !slices.ContainsFunc(b.turns, func(q *queue[T]) bool { return q.table&^Apart != b.last })
-	for taken := (Size{}); len(b.turns) > 0 && !taken.Reaches(limit); {
-		q := b.turns[0]
-		b.turns = b.turns[1:]
+	b.cuts += min(len(b.queues), 1)
+	other := func(q *queue[T]) bool { return q.table&^Apart != b.last }
+	alone := b.cuts-b.lastSince > aloneAfterCuts && !slices.ContainsFunc(b.turns[0], other) && !slices.ContainsFunc(b.turns[1], other)
+	var taken Size
+	var items [2]int // Of each kind.
+	for len(b.turns[0])+len(b.turns[1]) > 0 && !taken.Reaches(limit) {
+		kind := 0
+		if len(b.turns[0]) == 0 || (len(b.turns[1]) > 0 && items[1] < items[0]) {
+			kind = 1
+		}
+		q := b.turns[kind][0]
+		b.turns[kind] = b.turns[kind][1:]
 		for end := min(len(q.items), q.next+turnItems); q.next < end && !taken.Reaches(limit); q.next++ {
 			first := q.items[q.next]
 			q.items[q.next] = sized[T]{}
 			batch = append(batch, first.item)
+			items[kind]++
 			taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
 			b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
 		}
@@ -104,7 +117,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 				q.cut, q.share = b.cuts, 0
 			}
 			if q.share += turnItems; q.share < maxShareItems || alone {
-				b.turns = append(b.turns, q)
+				b.takeTurn(q)
 			} else {
 				served = append(served, q)
 			}
@@ -116,13 +129,15 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			b.spare = append(b.spare, q)
 		}
 	}
-	b.turns = append(b.turns, served...)
+	for _, q := range served {
+		b.takeTurn(q)
+	}
 	return batch
 }
 
 // All yields every waiting item.
 func (b *Batcher[T]) All(yield func(T) bool) {
-	for _, q := range b.turns {
+	for _, q := range slices.Concat(b.turns[:]...) {
 		for _, s := range q.items[q.next:] {
 			if !yield(s.item) {
 				return

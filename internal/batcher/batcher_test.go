@@ -87,3 +87,17 @@ func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
 		})
 	})
 }
+
+func TestAQueueApartDoesNotWaitForALapOfTheOthers(t *testing.T) {
+	var b Batcher[uint64]
+	for table := range uint64(5000) {
+		b.Add(table, table, 1)
+	}
+	for range 1000 {
+		b.Add(7|Apart, Apart, 1)
+	}
+	batch := b.Cut(nil, Size{Items: 512, Bytes: 1 << 20})
+	if apart := len(slices.DeleteFunc(batch, func(item uint64) bool { return item != Apart })); apart != 256 {
+		t.Errorf("%d of an entry's 512 items are from the queue apart, want half", apart)
+	}
+}
