@@ -13,28 +13,21 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/chore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
 	// How often a leader looks at its own catalog for something to do.
-	rest = 100 * time.Millisecond
-	// After a failure the rest doubles, up to this.
-	maxBackoff = 15 * time.Second
-	// A lasting failure is logged this often.
-	warningInterval = time.Minute
-	stepTimeout     = 10 * time.Second
-	maxReasonBytes  = 1000
+	rest           = 100 * time.Millisecond
+	stepTimeout    = 10 * time.Second
+	maxReasonBytes = 1000
 )
 
-// A Shard is one node's replica of a shard. The functions given to it run on the shard's loop.
+// A Shard is a replica through which the steps of backups are logged.
 type Shard interface {
-	Leads() bool
-	// Inspect shows the catalog as this replica has it, which may be behind.
-	Inspect(context.Context, func(*catalog.Catalog)) error
-	// Read shows a catalog that includes everything acknowledged before the call.
-	Read(context.Context, func(*catalog.Catalog)) error
+	chore.Shard
 	// Step logs a step on any shard, and returns the backup that it concerns.
 	Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error)
 }
@@ -75,44 +68,32 @@ func Run(ctx context.Context, genesis *tampv1.Genesis, id uint32, shard Shard, l
 	}
 	k := &keeper{genesis: genesis, id: id, shard: shard, log: log}
 	var chores sync.WaitGroup
-	chores.Go(func() { k.repeat(ctx, k.savePart) })
-	chores.Go(func() { k.repeat(ctx, k.release) })
+	start := func(name string, do task) {
+		chores.Go(func() { chore.Runner{Shard: shard, Idle: rest, Log: log}.Repeat(ctx, name, k.stepOf(do)) })
+	}
+	start("saving a backup", k.savePart)
+	start("releasing the files of old backups", k.release)
 	if id == catalog.BackupShard {
-		chores.Go(func() { k.repeat(ctx, (&registrar{keeper: k}).step) })
+		start("scheduling and expiring backups", (&registrar{keeper: k}).step)
 		for other := range genesis.GetShards() {
 			if other != id {
-				chores.Go(func() { k.repeat(ctx, k.informer(other)) })
+				start(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))
 			}
 		}
 	}
 	chores.Wait()
 }
 
-type chore func(context.Context, view) error
+// A task acts on a view that may be behind.
+type task func(context.Context, view) error
 
-func (k *keeper) repeat(ctx context.Context, do chore) {
-	var warned time.Time
-	for pause := rest; ; {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
+func (k *keeper) stepOf(do task) chore.Step {
+	return func(ctx context.Context) (time.Duration, error) {
 		var v view
-		if !k.shard.Leads() || k.shard.Inspect(ctx, v.take) != nil {
-			pause = rest
-			continue
+		if err := k.shard.Inspect(ctx, v.take); err != nil {
+			return 0, err
 		}
-		err := do(ctx, v)
-		if err == nil {
-			pause = rest
-			continue
-		}
-		pause = min(2*pause, maxBackoff)
-		if ctx.Err() == nil && k.shard.Leads() && time.Since(warned) >= warningInterval {
-			warned = time.Now()
-			k.log.Warn("backups are waiting, and will be tried again", "error", err)
-		}
+		return rest, do(ctx, v)
 	}
 }
 
@@ -191,9 +172,9 @@ func (k *keeper) release(ctx context.Context, v view) (err error) {
 	return err
 }
 
-// informer returns the chore that tells another shard of each change to the register. It also repeats
+// informer returns the task that tells another shard of each change to the register. It also repeats
 // itself now and then, for a shard that has lost history.
-func (k *keeper) informer(shard uint32) chore {
+func (k *keeper) informer(shard uint32) task {
 	var told *wire.Backups
 	var at time.Time
 	return func(ctx context.Context, v view) error {

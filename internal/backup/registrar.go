@@ -21,7 +21,7 @@ const (
 	tidyEvery = 30 * time.Second
 )
 
-// A registrar is the chore of shard 0 that begins, completes and expires backups.
+// A registrar is the task of shard 0 that begins, completes and expires backups.
 type registrar struct {
 	*keeper
 	tidied   *wire.Backups

@@ -13,26 +13,17 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/chore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	// How often a chore with nothing to do looks again. It also lets work gather into batches.
-	idleRest = 500 * time.Millisecond
-	// After a failure the rest doubles, up to this.
-	maxBackoff = 15 * time.Second
-	// A lasting failure is logged this often.
-	warningInterval = time.Minute
-)
+// How often a chore with nothing to do looks again. It also lets work gather into batches.
+const idleRest = 500 * time.Millisecond
 
-// A Shard is one node's replica of a shard. The functions given to it run on the shard's loop.
+// A Shard is a replica that the collector can report to.
 type Shard interface {
-	Leads() bool
-	// Inspect shows the catalog as this replica has it, which may be behind. It sends no message.
-	Inspect(context.Context, func(*catalog.Catalog)) error
-	// Read shows a catalog that includes everything acknowledged before the call.
-	Read(context.Context, func(*catalog.Catalog)) error
+	chore.Shard
 	// Log returns once the reports are applied.
 	Log(context.Context, []*wire.Collected) error
 }
@@ -52,42 +43,17 @@ type collector struct {
 func Run(ctx context.Context, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) {
 	c := &collector{shard: shard, open: open, log: log}
 	var chores sync.WaitGroup
-	for name, step := range map[string]func(context.Context) (time.Duration, error){
+	for name, step := range map[string]chore.Step{
 		"deleting replaced files":   (&replaced{collector: c}).deleteDue,
 		"retrying held files":       (&replaced{collector: c}).retryHeld,
 		"sweeping suspect tables":   (&suspects{collector: c, visits: map[uint64]visit{}}).step,
 		"sweeping the whole folder": (&fullSweep{collector: c, ended: time.Now()}).step,
 	} {
-		chores.Go(func() { c.repeat(ctx, name, step) })
+		chores.Go(func() { chore.Runner{Shard: shard, Idle: idleRest, Log: log}.Repeat(ctx, name, step) })
 	}
 	chores.Wait()
 	if c.store != nil {
 		c.store.Close()
-	}
-}
-
-// repeat runs the steps of one chore, each after the rest that the last asked for.
-func (c *collector) repeat(ctx context.Context, name string, step func(context.Context) (time.Duration, error)) {
-	var warned time.Time
-	for backoff := idleRest; ; {
-		rest, err := idleRest, error(nil)
-		if c.shard.Leads() {
-			rest, err = step(ctx)
-		}
-		if err == nil {
-			backoff = idleRest
-		} else {
-			rest, backoff = backoff, min(2*backoff, maxBackoff)
-			if ctx.Err() == nil && c.shard.Leads() && time.Since(warned) >= warningInterval {
-				warned = time.Now()
-				c.log.Warn("the collector is waiting, and will try again", "chore", name, "error", err)
-			}
-		}
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 

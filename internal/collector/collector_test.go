@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/chore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -90,7 +91,7 @@ func TestAFileThatCannotBeDeletedHoldsUpNothingElse(t *testing.T) {
 		w.wantGarbage("t", 3, 3)
 
 		w.with(func() { w.locked = "" })
-		time.Sleep(maxBackoff + heldRest)
+		time.Sleep(chore.MaxBackoff + heldRest)
 		w.wantObjects(output)
 		w.wantGarbage("t", 0, 0)
 	})
@@ -107,7 +108,7 @@ func TestATableThatCannotBeDeletedFromStarvesNoOther(t *testing.T) {
 		w.create("other")
 		w.ingest("other", 3)
 		output := w.merge("other")
-		time.Sleep(deleteDelay + maxBackoff)
+		time.Sleep(deleteDelay + chore.MaxBackoff)
 		w.wantObjects(append(stuck, output)...)
 	})
 }
@@ -131,7 +132,7 @@ func TestAStoreOutageHoldsNothingAndCausesNoStorm(t *testing.T) {
 		}
 		w.wantGarbage("t0", 2, 0)
 		w.with(func() { w.down = false })
-		time.Sleep(maxBackoff + 3*time.Second)
+		time.Sleep(chore.MaxBackoff + 3*time.Second)
 		w.wantObjects(outputs...)
 	})
 }

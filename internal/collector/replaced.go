@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/catalog"
+	"github.com/quarrystone/tamp/internal/chore"
 )
 
 const (
@@ -89,7 +90,7 @@ func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) erro
 		}
 	}
 	reports := round.Reports(undeleted)
-	if files, example := round.kept(); files > 0 && ctx.Err() == nil && time.Since(r.warned) >= warningInterval {
+	if files, example := round.kept(); files > 0 && ctx.Err() == nil && time.Since(r.warned) >= chore.WarningInterval {
 		r.warned = time.Now()
 		r.log.Warn("holding replaced files; they will be deleted once the cause is put right",
 			"files", files, "table", example.table.Name(), "cause", example.kept)
