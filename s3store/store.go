@@ -88,6 +88,8 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store at %s: %w", endpoint, err)
 	}
+	// For AWS, minio would otherwise go to a dual-stack host, past the private DNS or the firewall rule of the one that was given.
+	s.core.SetS3EnableDualstack(strings.Contains(endpoint.Hostname(), ".dualstack."))
 	return s, nil
 }
 

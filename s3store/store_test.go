@@ -26,6 +26,19 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// Signing a URL sends no request.
+func TestAnAWSEndpointIsUsedAsGiven(t *testing.T) {
+	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com"} {
+		s, err := Open(&tampv1.Store{Endpoint: "https://" + host, Bucket: "tamp"}, WithKeys("access", "secret"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if signed, err := s.core.PresignedGetObject(t.Context(), "tamp", "a", time.Minute, nil); err != nil || signed.Host != "tamp."+host {
+			t.Errorf("%s is reached as %v (%v)", host, signed, err)
+		}
+	}
+}
+
 func TestAgainstTampStore(t *testing.T) { testServer(t, storetest.Start(t).Store) }
 
 // testServer checks what Tamp needs of any S3 server. Each part works under its own prefix.
