@@ -6,6 +6,7 @@ import os
 import random
 import re
 import ssl
+import stat
 import threading
 import time
 from collections.abc import Sequence
@@ -148,6 +149,9 @@ def _read_secret(path: str) -> str:
     form = re.compile(r"tamp_[0-9a-f]{64}")
     if form.fullmatch(path.strip()):
         raise ValueError("credential names a file that holds the secret, and is not the secret itself")
+    mode = Path(path).stat().st_mode
+    if stat.S_ISREG(mode) and mode & 0o007 and os.name == "posix":
+        raise ValueError(f"{path} should be private, but is open to every user; run chmod 600 on it")
     secret = Path(path).read_text(encoding="ascii", errors="replace").strip()
     if not form.fullmatch(secret):
         raise ValueError(f'{path} is not a credential; make one with "tamp credential create"')

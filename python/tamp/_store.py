@@ -1,5 +1,6 @@
 import contextlib
 import os
+import re
 import threading
 from collections.abc import Iterator
 from urllib.parse import urlsplit
@@ -33,6 +34,12 @@ def _metadata_only_if_configured() -> Iterator[None]:
                 os.environ[_DISABLED] = before
 
 
+def _region_of(host: str) -> str:
+    """A cluster's region may be left out if its endpoint shows it, and AWS refuses a request signed for another."""
+    shown = re.search(r"[.-]([a-z]{2}(?:-[a-z]+)+-\d+)(?:\.vpce)?\.amazonaws\.com(?:\.cn)?$", host)
+    return shown[1] if shown else "us-east-1"
+
+
 class Store:
     """The cluster's bucket."""
 
@@ -46,7 +53,7 @@ class Store:
                 filesystem = pa.fs.S3FileSystem(
                     scheme=endpoint.scheme,
                     endpoint_override=endpoint.netloc,
-                    region=settings["region"] or "us-east-1",
+                    region=settings["region"] or _region_of(endpoint.hostname or ""),
                     allow_delayed_open=True,  # A small file then takes one request, not three.
                     connect_timeout=10,
                     request_timeout=30,

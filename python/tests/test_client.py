@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 import tamp
+from tamp._store import _region_of
 from tamp import _nodes, _store
 
 ROWS = pa.table({"k": [2, 1], "v": ["b", "a"]})
@@ -190,6 +191,9 @@ def test_roles_and_certificates(client: tamp.Client, command: Command, events: s
         with pytest.raises(tamp.RefusedError, match="needs writer"):
             reader.append(events, ROWS)
         assert count(reader, events) == 4
+    (tmp_path / "reader").chmod(0o644)
+    with pytest.raises(ValueError, match="chmod 600"):
+        tamp.Client(credential=tmp_path / "reader")
     with pytest.MonkeyPatch.context() as patch:
         patch.delenv("TAMP_CA")
         with pytest.raises(tamp.Error, match="not trusted"), tamp.Client() as distrustful:
@@ -197,6 +201,21 @@ def test_roles_and_certificates(client: tamp.Client, command: Command, events: s
         patch.delenv("TAMP_CREDENTIAL")
         with pytest.raises(tamp.RefusedError, match="secured"), tamp.Client() as plain:
             plain.sequence(events, "p")
+
+
+@pytest.mark.parametrize(
+    ("host", "region"),
+    [
+        ("s3.eu-west-1.amazonaws.com", "eu-west-1"),
+        ("s3-fips.dualstack.us-gov-east-1.amazonaws.com", "us-gov-east-1"),
+        ("bucket.vpce-1a2b.s3.ap-south-1.vpce.amazonaws.com", "ap-south-1"),
+        ("s3.cn-north-1.amazonaws.com.cn", "cn-north-1"),
+        ("s3.amazonaws.com", "us-east-1"),
+        ("127.0.0.1", "us-east-1"),
+    ],
+)
+def test_the_region_comes_from_the_endpoint(host: str, region: str) -> None:
+    assert _region_of(host) == region
 
 
 # os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.
