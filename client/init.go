@@ -14,10 +14,6 @@ import (
 
 // InitOptions describe a new cluster. The zero value suits most.
 type InitOptions struct {
-	// Names has one name for each of the client's addresses. The default is n1, n2 and so on.
-	Names []string
-	// PeerAddresses are where the members reach each other, if that is not where the client reaches them.
-	PeerAddresses []string
 	// Shards is one for each member by default, so that each leads one: a shard's leader works on one core.
 	Shards uint32
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
@@ -26,9 +22,13 @@ type InitOptions struct {
 	// Restore is the id of a backup to start from. Shards must be as in the backup, and Settings must give
 	// its store and root. Settings that are zero come from the backup.
 	Restore string
+	// KeepCredentials leaves the backup's credentials valid, even those that were revoked after it was made.
+	// By default a restore revokes them all.
+	KeepCredentials bool
 }
 
-// Init makes a cluster whose members are the client's addresses, in the order given, and returns its genesis.
+// Init makes a cluster whose members are the client's addresses, named n1, n2 and so on in the order given,
+// and returns its genesis.
 //
 // It changes nothing unless every member answers, and is either empty or already has this genesis.
 // So it can be repeated, and finishes an init that was interrupted. It refuses an empty member of a cluster
@@ -95,9 +95,6 @@ func conflict(format string, args ...any) error {
 
 func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	n := len(addresses)
-	if len(o.Names) != 0 && len(o.Names) != n || len(o.PeerAddresses) != 0 && len(o.PeerAddresses) != n {
-		return nil, fmt.Errorf("there are %d addresses, %d names and %d peer addresses; give one for each member, or none", n, len(o.Names), len(o.PeerAddresses))
-	}
 	if len(slices.Compact(slices.Sorted(slices.Values(addresses)))) != n {
 		return nil, errors.New("an address is given twice; give each member once")
 	}
@@ -112,17 +109,11 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	}
 	genesis := &tampv1.Genesis{
 		ClusterId: randomID(), Incarnation: uint32(randomID()),
-		Shards: cmp.Or(o.Shards, uint32(n)), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings, RestoredFrom: o.Restore,
-	}
-	if len(o.PeerAddresses) != 0 {
-		addresses = o.PeerAddresses
+		Shards: cmp.Or(o.Shards, uint32(n)), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
+		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials,
 	}
 	for i, address := range addresses {
-		member := &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprintf("n%d", i+1), Address: address}
-		if len(o.Names) != 0 {
-			member.Name = o.Names[i]
-		}
-		genesis.Members = append(genesis.Members, member)
+		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprintf("n%d", i+1), Address: address})
 	}
 	return genesis, nil
 }
@@ -140,6 +131,8 @@ func differs(wanted, has *tampv1.Genesis) string {
 		return fmt.Sprintf("%d shards of %d replicas", has.GetShards(), has.GetReplicas())
 	case wanted.GetRestoredFrom() != has.GetRestoredFrom():
 		return "its start from " + cmp.Or(has.GetRestoredFrom(), "no backup")
+	case wanted.GetKeepCredentials() != has.GetKeepCredentials():
+		return "the other choice about its backup's credentials"
 	case !proto.Equal(settings, before):
 		return fmt.Sprintf("the first settings {%v}", has.GetSettings())
 	}

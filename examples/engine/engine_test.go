@@ -130,7 +130,7 @@ func TestEngineMovesInAndOut(t *testing.T) {
 	r.start(&tampv1.Settings{Root: "second", Store: cluster.Settings.GetStore()}, local.Config{Nodes: 1, MetadataOnly: true})
 	r.tamp(exported, "import", "-")
 	checkRows("in the second cluster")
-	if again := r.tamp("", "export"); again != exported {
+	if again := r.tamp("", "export", "--unpaused"); again != exported {
 		t.Fatalf("the second cluster exports\n%s\nwant\n%s", again, exported)
 	}
 }

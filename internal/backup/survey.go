@@ -19,6 +19,8 @@ const parallelChecks = 32
 // A Survey compares a backup with the store.
 type Survey struct {
 	Tables, Files, Rows uint64
+	// Credentials names those that were valid when it was made.
+	Credentials []string
 	// Missing are the files that it names and that are absent, or have another size.
 	Missing []string
 	// Unknown are objects that Tamp named, and that the backup knows nothing of: later writes, for the most
@@ -38,6 +40,11 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 		}
 		for t := range c.TablesAfter(0) {
 			s.add(t, sizes)
+		}
+		for _, credential := range c.Credentials().GetCredentials() {
+			if shard == catalog.CredentialShard && !credential.Revoked {
+				s.Credentials = append(s.Credentials, credential.Name)
+			}
 		}
 	}
 	err := v.walk(ctx, v.root+"/", func(object s3store.Entry) {

@@ -225,6 +225,11 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	c.settings = settings
 	c.reincarnate(&wire.Reincarnate{Incarnation: genesis.GetIncarnation()})
+	for _, old := range c.credentials.GetCredentials() {
+		if !old.Revoked && !genesis.GetKeepCredentials() {
+			c.revokeCredential(old.Name)
+		}
+	}
 	b := clone(c.backups.Backups)
 	for _, h := range b.Holds {
 		// From now on the store alone says whether each exists.

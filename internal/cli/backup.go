@@ -31,20 +31,18 @@ type vaultFlags struct {
 }
 
 func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (*backup.Vault, error) {
-	settings := &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: f.Bucket}}
-	if f.StoreEndpoint == "" {
-		err := cluster.stream(ctx, func(conn *connection) error {
-			settings = conn.node.GetSettings()
-			return nil
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
-		}
-		if settings.GetStore().GetEndpoint() == "" {
-			return nil, errors.New("the cluster holds only metadata, so it has no backups")
-		}
+	if f.StoreEndpoint != "" {
+		return backup.Open(&tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: f.Bucket}})
 	}
-	return backup.Open(settings)
+	var node *tampv1.NodeStatus
+	if err := cluster.stream(ctx, func(conn *connection) error { node = conn.node; return nil }); err != nil {
+		return nil, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
+	}
+	options, err := storeOptions(node)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Open(node.GetSettings(), options...)
 }
 
 // findBackup takes an id or "latest".

@@ -52,14 +52,13 @@ type configSetCmd struct {
 	settingFlags  `group:"Changes"`
 	StoreEndpoint string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. No file is moved. Restart the workers afterwards."`
 	StoreRegion   string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
-	Bucket        string `group:"Changes" placeholder:"NAME" help:"The bucket that the files are now in."`
 	connectFlags
 	jsonFlag
 }
 
 func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	change := c.settings()
-	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion, c.Bucket) != ""
+	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion) != ""
 	if proto.Size(change) == 0 && !changesStore {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
@@ -68,7 +67,7 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 			change.Store = &tampv1.Store{
 				Endpoint: cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
 				Region:   cmp.Or(c.StoreRegion, old.GetRegion()),
-				Bucket:   cmp.Or(c.Bucket, old.GetBucket()),
+				Bucket:   old.GetBucket(),
 			}
 			if _, err := s3store.Open(change.Store); err != nil {
 				return usageError{err}

@@ -13,14 +13,15 @@ import (
 )
 
 type exportCmd struct {
-	Tables []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
-	Backup string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
+	Tables   []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
+	Backup   string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
+	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, although this cluster may then delete files that the manifest names."`
 	vaultFlags
 	connectFlags
 }
 
 func (*exportCmd) Help() string {
-	return `"tamp import" reads the manifest. Each table is at one version. Its files stay only for the delete delay once they are merged, so stop the writers and run "tamp pause --all --merging --deleting" first.`
+	return `"tamp import" reads the manifest. Each table is at one version. Stop the writers and run "tamp pause --all --merging --deleting" first, so that its files stay.`
 }
 
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
@@ -28,45 +29,30 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		return c.exportBackup(ctx, out)
 	}
 	return c.stream(ctx, func(conn *connection) error {
-		names, err := c.names(ctx, conn)
+		tables, err := tableChoice{Tables: c.Tables}.find(ctx, conn)
 		if err != nil {
 			return err
 		}
+		deletes := conn.node.GetSettings().GetStore().GetEndpoint() != ""
+		if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 && deletes && !c.Unpaused {
+			return fmt.Errorf("nothing was exported: deleting is on in table %q, so this cluster could delete files that the manifest names. "+
+				`Run "tamp pause --all --merging --deleting" first. If nothing will read the files, add --unpaused`, tables[i].Spec.Name)
+		}
 		w := manifest.NewWriter(out.stdout)
 		var files uint64
-		unpaused := 0
-		for _, name := range names {
-			table, err := exportTable(ctx, conn, name, w)
+		for _, t := range tables {
+			exported, err := exportTable(ctx, conn, t.Spec.Name, w)
 			if err != nil {
-				return fmt.Errorf("the manifest is incomplete: table %q: %w", name, err)
+				return fmt.Errorf("the manifest is incomplete: table %q: %w", t.Spec.Name, err)
 			}
-			if files += table.GetFiles(); !table.GetDeletingPaused() {
-				unpaused++
-			}
+			files += exported.GetFiles()
 		}
 		if err := w.Finish(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stderr, "Exported %s of %s.\n", plural(files, "file"), plural(len(names), "table"))
-		if unpaused > 0 {
-			fmt.Fprintf(out.stderr, "tamp: note: deleting is on in %s, so this cluster may yet delete files that the manifest names. See \"tamp pause\".\n", plural(unpaused, "table"))
-		}
+		fmt.Fprintf(out.stderr, "Exported %s of %s.\n", plural(files, "file"), plural(len(tables), "table"))
 		return nil
 	})
-}
-
-func (c *exportCmd) names(ctx context.Context, conn *connection) ([]string, error) {
-	if len(c.Tables) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(c.Tables))), nil
-	}
-	ctx, cancel := conn.bound(ctx)
-	defer cancel()
-	tables, err := conn.ListTables(ctx, "")
-	names := make([]string, len(tables))
-	for i, t := range tables {
-		names[i] = t.GetSpec().GetName()
-	}
-	return names, err
 }
 
 // exportTable takes the listing whole, so that a slow reader of the output or a failover cannot break it off.
@@ -125,7 +111,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	if err := w.Finish(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID)
+	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them only until it expires.\n", plural(files, "file"), plural(len(exported), "table"), in.ID)
 	return nil
 }
 

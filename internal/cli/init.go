@@ -62,6 +62,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		options.Restore, options.Shards, timeout = from.ID.String(), cmp.Or(c.Shards, from.Shards), time.Hour
+		options.KeepCredentials = c.OldCredentials != nil && *c.OldCredentials == "keep"
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
@@ -82,8 +83,9 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 }
 
 type restoreFlags struct {
-	Restore      string `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
-	AllowMissing bool   `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
+	Restore        string  `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
+	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
+	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"What becomes of the backup's credentials, if it has any. One that was revoked after it was made would be valid again."`
 }
 
 // prepare checks the backup and says what it holds.
@@ -103,6 +105,11 @@ func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv
 	printSurvey(out, in, survey)
 	if err := missingFiles(survey); err != nil && !f.AllowMissing {
 		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
+	}
+	if len(survey.Credentials) > 0 && f.OldCredentials == nil {
+		return in, fmt.Errorf("nothing was changed: these credentials were valid when the backup was made: %s\n"+
+			"If none has been revoked since, add --old-credentials keep. Otherwise add --old-credentials revoke, and create new ones",
+			strings.Join(survey.Credentials, ", "))
 	}
 	return in, nil
 }

@@ -48,23 +48,27 @@ func shareKeys(genesis *tampv1.Genesis, keysPath string) (withdraw func(), err e
 	return withdraw, os.Symlink(keysPath, link)
 }
 
-// openStore connects to the cluster's store. The keys of "tamp up" serve only its own cluster, on
-// loopback, and there they come before any keys that the user has for a real cloud.
+// openStore connects to the cluster's store.
 func openStore(status *tampv1.NodeStatus) (*s3store.Store, error) {
-	config := status.GetSettings().GetStore()
-	if config.GetEndpoint() == "" {
-		return nil, errors.New("the cluster is metadata only, so it has no files to read or write; give it a store with \"tamp config set --store-endpoint URL\"")
-	}
-	link, noCache := keysLink(status.Genesis)
-	if endpoint, err := url.Parse(config.Endpoint); err != nil || endpoint.Hostname() != "127.0.0.1" || noCache != nil {
-		return s3store.Open(config)
-	}
-	keys, err := readKeys(link)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return s3store.Open(config)
-	case err != nil:
+	options, err := storeOptions(status)
+	if err != nil {
 		return nil, err
 	}
-	return s3store.Open(config, s3store.WithKeys(keys.AccessKey, keys.SecretKey))
+	return s3store.Open(status.GetSettings().GetStore(), options...)
+}
+
+// storeOptions gives the keys of "tamp up". They serve only its own cluster, on loopback, and there they
+// come before any keys that the user has for a real cloud.
+func storeOptions(status *tampv1.NodeStatus) ([]s3store.Option, error) {
+	config := status.GetSettings().GetStore()
+	if config.GetEndpoint() == "" {
+		return nil, errors.New(`the cluster is metadata only, so it has no files and no backups; only "tamp init" can give a cluster a store`)
+	}
+	link, noCache := keysLink(status.Genesis)
+	if endpoint, err := url.Parse(config.Endpoint); err == nil && endpoint.Hostname() == "127.0.0.1" && noCache == nil {
+		if keys, err := readKeys(link); !errors.Is(err, fs.ErrNotExist) {
+			return []s3store.Option{s3store.WithKeys(keys.AccessKey, keys.SecretKey)}, err
+		}
+	}
+	return nil, nil
 }

@@ -129,7 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 	host, port, err := net.SplitHostPort(listen)
 	if err != nil {
-		return nil, fmt.Errorf("cannot listen on %q: give a host and a port, such as 127.0.0.1:7070", listen)
+		return nil, fmt.Errorf("cannot listen on %q: give a host and a port, such as 127.0.0.1:7400", listen)
 	}
 	addr, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
 	if err != nil {

@@ -476,9 +476,11 @@ type Genesis struct {
 	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The id of the backup that the cluster starts from, if any. It is in the store and under the root of
 	// the settings, and has as many shards.
-	RestoredFrom  string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoredFrom string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// Leaves the backup's credentials valid. Otherwise all are revoked, since some may have been after it was made.
+	KeepCredentials bool `protobuf:"varint,51,opt,name=keep_credentials,json=keepCredentials,proto3" json:"keep_credentials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -558,6 +560,13 @@ func (x *Genesis) GetRestoredFrom() string {
 		return x.RestoredFrom
 	}
 	return ""
+}
+
+func (x *Genesis) GetKeepCredentials() bool {
+	if x != nil {
+		return x.KeepCredentials
+	}
+	return false
 }
 
 // One shard, as one replica sees it. It may be behind.
@@ -1758,7 +1767,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xfd\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xa8\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -1767,7 +1776,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
-	"\rrestored_from\x182 \x01(\tR\frestoredFrom\"\xb8\v\n" +
+	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xb8\v\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +

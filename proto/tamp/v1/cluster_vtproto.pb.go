@@ -302,6 +302,18 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepCredentials {
+		i--
+		if m.KeepCredentials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.RestoredFrom) > 0 {
 		i -= len(m.RestoredFrom)
 		copy(dAtA[i:], m.RestoredFrom)
@@ -1571,6 +1583,9 @@ func (m *Genesis) SizeVT() (n int) {
 	l = len(m.RestoredFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepCredentials {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2890,6 +2905,26 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestoredFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepCredentials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepCredentials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
