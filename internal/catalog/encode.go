@@ -39,7 +39,7 @@ func (e *InputEncoder) Encode(packed, root string, table uint64) []byte {
 type runEncoder struct {
 	folder
 	builds []string
-	keep   func(*file) bool // Nil keeps all.
+	keep   func(minKey, maxKey string) bool // Nil keeps all.
 
 	from      origin
 	prefix    []byte // Of from's paths. An imported file has none.
@@ -54,7 +54,7 @@ func (e *runEncoder) encode(run *Run) bool {
 	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
 	empty := len(b)
 	for f := range run.files() {
-		if e.keep == nil || e.keep(f) {
+		if e.keep == nil || e.keep(f.minKey, f.maxKey) {
 			e.file = e.appendFile(e.file[:0], f)
 			b = appendString(append(b, tag(3, protowire.BytesType)), e.file)
 		}

@@ -63,10 +63,11 @@ func (im *Image) runsIn(cells *tampv1.Cells, yield func(*Run) bool) {
 	}
 }
 
-func keyFilter(filter *tampv1.ListFilesRequest) func(*file) bool {
+// keyFilter returns a test of a file's keys, or nil if all pass.
+func keyFilter(filter *tampv1.ListFilesRequest) func(minKey, maxKey string) bool {
 	if filter.MinKey == nil && filter.MaxKey == nil {
 		return nil
 	}
-	minKey, maxKey := string(filter.GetMinKey()), string(filter.GetMaxKey())
-	return func(f *file) bool { return f.maxKey >= minKey && (filter.MaxKey == nil || f.minKey <= maxKey) }
+	from, to := string(filter.GetMinKey()), string(filter.GetMaxKey())
+	return func(minKey, maxKey string) bool { return maxKey >= from && (filter.MaxKey == nil || minKey <= to) }
 }

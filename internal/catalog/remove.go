@@ -175,7 +175,7 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File) (hazards []stri
 				break
 			}
 			for file := range older.files() {
-				if overlaps(file) {
+				if overlaps(file.minKey, file.maxKey) {
 					hidden++
 				}
 			}
