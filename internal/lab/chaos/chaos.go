@@ -181,7 +181,7 @@ func (r *run) createTable(ctx context.Context, table int) error {
 	return r.plantDecoys(ctx, table)
 }
 
-// load returns once the time is up, every fault is over and the writers and readers have stopped.
+// load returns once the time is up, every fault is over, and the writers have caught up and stopped.
 func (r *run) load(ctx context.Context) error {
 	r.plan.Began = time.Duration(r.history.now()) + startDelay
 	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Began+r.duration
@@ -189,17 +189,40 @@ func (r *run) load(ctx context.Context) error {
 		return err
 	}
 	r.sayf("the load starts, at Unix time %d", time.Now().Add(startDelay).Unix())
-	group, ctx := errgroup.WithContext(ctx)
-	loading, stop := context.WithTimeout(ctx, startDelay+r.duration)
+	group, faulting := errgroup.WithContext(ctx)
+	loading, stop := context.WithTimeout(faulting, startDelay+r.duration)
 	defer stop()
 	group.Go(func() error { return r.read(loading) })
 	for _, track := range r.tracks() {
-		group.Go(func() error { return track(ctx, loading) })
+		group.Go(func() error { return track(faulting, loading) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if err := r.awaitWriters(ctx); err != nil {
+		return err
+	}
 	return stopAll(r.writers)
+}
+
+// awaitWriters returns once every step that was due by now is committed, so that no outage makes the load smaller.
+func (r *run) awaitWriters(ctx context.Context) error {
+	now, producer := time.Duration(r.history.now()), 0
+	return await(ctx, settleTime, 100*time.Millisecond, 8, "writers behind", func(ctx context.Context) error {
+		for ; producer < r.plan.Producers; producer++ {
+			if err := mustRun(r.writers[producer%writerProcesses]); err != nil {
+				return err
+			}
+			committed, err := r.operator.Sequence(ctx, r.plan.tableName(r.plan.tableOf(producer)), producerName(producer))
+			if err != nil {
+				return err
+			}
+			if due := r.plan.due(producer, committed+1); due < now {
+				return fmt.Errorf("step %d of %s, which was due at %v, is not committed", committed+1, producerName(producer), due)
+			}
+		}
+		return nil
+	})
 }
 
 // A finding is a broken promise that no history shows, such as a node that never comes back.

@@ -159,7 +159,7 @@ func (c *child) merge(ctx context.Context, task *worker.Task) (worker.Result, er
 
 // produce ingests a producer's steps in order, until ctx ends.
 func (c *child) produce(ctx context.Context, producer int) error {
-	table, name := c.Plan.tableName(c.Plan.tableOf(producer)), "producer"+strconv.Itoa(producer)
+	table, name := c.Plan.tableName(c.Plan.tableOf(producer)), producerName(producer)
 	committed, err := c.client.Sequence(ctx, table, name)
 	if err != nil {
 		return err

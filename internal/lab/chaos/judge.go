@@ -166,6 +166,9 @@ func (r *report) print(out io.Writer, asJSON bool) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "faults        %d in %g s, seed %d\n", r.Faults, r.Seconds, r.Seed)
 	fmt.Fprintf(&text, "acknowledged  %d results; %g jobs/s, real files\n", r.Acknowledged, r.JobsPerS)
+	if r.CaughtUpAfterS != nil {
+		fmt.Fprintf(&text, "offered       %d jobs; as many were acknowledged %g s after the end\n", r.Offered, *r.CaughtUpAfterS)
+	}
 	fmt.Fprintf(&text, "commit        p50 %g ms, p99 %g ms, longest stall %g ms\n", r.CommitMs.P50, r.CommitMs.P99, r.LongestStallMs)
 	fmt.Fprintf(&text, "time bounds   %t\ntimeline      %s\nviolations    %d\n", r.TimeBounds, r.Timeline, r.Violations)
 	for _, v := range r.Details {

@@ -97,6 +97,8 @@ func (p *plan) tableOf(producer int) int {
 	return (producer - producer/3) % p.Tables
 }
 
+func producerName(producer int) string { return "producer" + strconv.Itoa(producer) }
+
 // due is when a producer's step, counted from 1, should be ingested.
 func (p *plan) due(producer int, step uint64) time.Duration {
 	return p.Began + stepEvery*time.Duration(step-1) + stepEvery*time.Duration(producer)/time.Duration(p.Producers)

@@ -128,6 +128,9 @@ func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 
 // figures are what clients felt. They leave out the results of workers that were paused themselves.
 type figures struct {
+	Offered int `json:"offered"`
+	// CaughtUpAfterS runs from the end of the load until as many jobs were acknowledged as were offered. It is nil if fewer ever were.
+	CaughtUpAfterS *float64       `json:"caught_up_after_s"`
 	Jobs           int            `json:"jobs"`
 	JobsPerS       float64        `json:"jobs_per_s"`
 	CommitMs       latency        `json:"commit_ms"`
@@ -168,9 +171,10 @@ func (s *survey) results() (results []*attempt) {
 func (s *survey) figures(f facts) figures {
 	out := figures{ListMs: latencyOf(s.listings), Verdicts: s.verdicts, Stalls: []stall{}}
 	underLoad := 0
+	var acknowledged []time.Duration
 	for _, a := range s.attempts {
 		if a.committed {
-			out.Jobs++
+			acknowledged = append(acknowledged, a.commit.to)
 		}
 		if a.committed && a.commit.to <= f.Ended {
 			underLoad++
@@ -178,6 +182,11 @@ func (s *survey) figures(f facts) figures {
 		if a.lost != 0 && !s.faultedItself(a) {
 			out.HealthyLeasesLost++
 		}
+	}
+	slices.Sort(acknowledged)
+	out.Jobs, out.Offered = len(acknowledged), int(math.Ceil(f.Rate*(f.Ended-f.Began).Seconds()))
+	if out.Jobs >= out.Offered {
+		out.CaughtUpAfterS = new(seconds(max(acknowledged[out.Offered-1]-f.Ended, 0)))
 	}
 	out.JobsPerS = math.Round(float64(underLoad) / (f.Ended - f.Began).Seconds())
 	var all []span
