@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/transport"
 )
 
 const (
@@ -33,7 +35,7 @@ func split(l net.Listener, sec security, memberSide, clientSide, httpSide *side,
 		}
 		go func() {
 			var start []byte
-			accepted, member, err := sec.accept(conn)
+			accepted, member, err := sec.accept(transport.Direct(conn))
 			if err == nil {
 				start, err = greeting(accepted)
 			}

@@ -6,6 +6,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -80,13 +81,18 @@ func target(address string) string { return "passthrough:///" + address }
 func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dialDirect), // It uses no proxy.
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 	}
 	return grpc.NewClient(target(address), append(options, extra...)...)
+}
+
+func dialDirect(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return Direct(conn), err
 }
 
 // ServerOptions are what a gRPC server needs to serve peers well.

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+// Direct changes nothing: only Linux has stable system calls.
+func Direct(conn net.Conn) net.Conn { return conn }

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/net/nettest"
+)
+
+func TestADirectConnectionBehavesAsAnyOther(t *testing.T) {
+	nettest.TestConn(t, func() (near, far net.Conn, stop func(), err error) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		defer listener.Close()
+		if near, err = dialDirect(t.Context(), listener.Addr().String()); err != nil {
+			return nil, nil, nil, err
+		}
+		far, err = listener.Accept()
+		return near, Direct(far), func() { _, _ = near.Close(), far.Close() }, err
+	})
+}
