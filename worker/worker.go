@@ -73,9 +73,11 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	w := &worker{Config: config}
 	w.Logger = cmp.Or(w.Logger, slog.Default())
+	// Workers that started together would otherwise renew all their polls at once, and a new job would wait behind that.
+	wait := pollWait - rand.N(pollWait/2)
 	poll := &tampv1.PollRequest{
 		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
-		WaitMs: uint64(pollWait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
+		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
 	}
 
 	running, stop := context.WithCancelCause(ctx)
