@@ -207,21 +207,25 @@ func (r *run) load(ctx context.Context) error {
 
 // awaitWriters returns once every step that was due by now is committed, so that no outage makes the load smaller.
 func (r *run) awaitWriters(ctx context.Context) error {
-	now, producer := time.Duration(r.history.now()), 0
-	return await(ctx, settleTime, 100*time.Millisecond, 8, "writers behind", func(ctx context.Context) error {
-		for ; producer < r.plan.Producers; producer++ {
-			if err := mustRun(r.writers[producer%writerProcesses]); err != nil {
+	now := time.Duration(r.history.now())
+	return await(ctx, settleTime, 250*time.Millisecond, 8, "writers behind", func(ctx context.Context) error {
+		for _, writer := range r.writers {
+			if err := mustRun(writer); err != nil {
 				return err
-			}
-			committed, err := r.operator.Sequence(ctx, r.plan.tableName(r.plan.tableOf(producer)), producerName(producer))
-			if err != nil {
-				return err
-			}
-			if due := r.plan.due(producer, committed+1); due < now {
-				return fmt.Errorf("step %d of %s, which was due at %v, is not committed", committed+1, producerName(producer), due)
 			}
 		}
-		return nil
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(32)
+		for producer := range r.plan.Producers {
+			group.Go(func() error {
+				committed, err := r.operator.Sequence(ctx, r.plan.tableName(r.plan.tableOf(producer)), producerName(producer))
+				if due := r.plan.due(producer, committed+1); err == nil && due < now {
+					err = fmt.Errorf("step %d of %s, which was due at %v, is not committed", committed+1, producerName(producer), due)
+				}
+				return err
+			})
+		}
+		return group.Wait()
 	})
 }
 
