@@ -6,6 +6,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 // A search for work stops after this many hints that came to nothing, so that the step loop goes on.
 const maxMisses = 2048
+
+// Doors steer by an offer's rate, so it must show a change within a few entries.
+const rateMemory = 20 * time.Millisecond
 
 // A Dispatcher follows one catalog.
 type Dispatcher struct {
@@ -43,6 +47,7 @@ type format struct {
 	granted int      // To the first of them, in this turn.
 	// Hints, due retries and tentative grants: a rough count of the jobs that there are.
 	chances, tentative int
+	recent             float64 // Grants, each fading over rateMemory.
 }
 
 type table struct {
@@ -74,6 +79,12 @@ func New(c *catalog.Catalog) *Dispatcher {
 
 // SetTime gives the node's monotonic time, and wakes what was waiting for it.
 func (d *Dispatcher) SetTime(now time.Duration) {
+	if d.leading {
+		fade := math.Exp(-float64(now-d.now) / float64(rateMemory))
+		for _, f := range d.formats {
+			f.recent *= min(fade, 1)
+		}
+	}
 	d.now, d.misses = now, 0
 	d.wakeRested()
 	d.wakeRetries()
@@ -110,7 +121,8 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 	for _, f := range d.formats {
 		if _, ok := d.next(f); ok {
 			// One hint may stand for a whole backlog, so the offer also grows with what was just taken.
-			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(min(f.chances+2*f.tentative, 1<<30))})
+			jobs := min(f.chances+2*f.tentative, 1<<30)
+			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(jobs), Rate: uint32(f.recent / rateMemory.Seconds())})
 		}
 	}
 	return offers, d.misses >= maxMisses
@@ -165,6 +177,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			f.turns, f.granted = append(f.turns[1:], t), 0
 		}
 		f.tentative++
+		f.recent++
 		g := &wire.Grant{
 			Table: t.ID(), Job: c.job, Session: claim.GetSession(), Call: claim.GetCall(),
 			Worker: claim.GetPoll().GetWorker(), Build: claim.GetPoll().GetBuild(),

@@ -25,10 +25,10 @@ type Env interface {
 
 // A Door serves one node's clients.
 type Door struct {
-	boot    uint64
-	env     Env
-	now     time.Duration
-	sweptAt time.Duration
+	member, boot uint64
+	env          Env
+	now          time.Duration
+	sweptAt      time.Duration
 
 	links    []*link   // One for each shard.
 	nextLink int       // Shards take turns at free slots.
@@ -66,9 +66,9 @@ type Session struct {
 	spareUntil time.Duration
 }
 
-// New returns a door. Its boot number must be random and not 0.
-func New(boot uint64, shards uint32, env Env) *Door {
-	d := &Door{boot: boot, env: env, workers: map[string]*worker{}}
+// New returns a member's door. Its boot number must be random and not 0.
+func New(member, boot uint64, shards uint32, env Env) *Door {
+	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}}
 	for shard := range shards {
 		d.links = append(d.links, &link{shard: shard})
 	}

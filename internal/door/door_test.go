@@ -27,7 +27,7 @@ type sent struct {
 
 func newRig(t *testing.T, shards uint32) *rig {
 	r := &rig{T: t, answers: map[uint64][]*wire.Outcome{}}
-	r.Door = New(7, shards, r)
+	r.Door = New(9, 7, shards, r)
 	return r
 }
 
@@ -228,6 +228,32 @@ func TestARetryGoesToAnotherWorkerIfOneIsIdle(t *testing.T) {
 		}
 		if got := r.expect(1)[0].command.GetClaim().GetSession(); got != want {
 			t.Errorf("session %d claims the retry, want %d", got, want)
+		}
+	}
+}
+
+func TestOnlyABusyShardThatKeepsUpLosesItsTurnToThisMembersOwn(t *testing.T) {
+	own := &wire.Offer{Format: "f", Jobs: 1000, Rate: 30_000}
+	for _, c := range []struct {
+		name  string
+		other *wire.Offer
+		turns int
+	}{
+		{"as fast", &wire.Offer{Format: "f", Jobs: 1000, Rate: 30_000}, 0},
+		{"slower", &wire.Offer{Format: "f", Jobs: 1000, Rate: 20_000}, 5},
+		{"as fast, with more to do", &wire.Offer{Format: "f", Jobs: 2000, Rate: 30_000}, 5},
+		{"twice as fast, with a backfill", &wire.Offer{Format: "f", Jobs: 1 << 20, Rate: 60_000}, 0},
+		{"not busy", &wire.Offer{Format: "f", Jobs: 1, Rate: busyRate - 1}, 5},
+	} {
+		r := newRig(t, 2)
+		r.Report(0, r.member, &wire.Report{Shard: 0, Term: 1, Offers: []*wire.Offer{own}})
+		r.Report(0, 2, &wire.Report{Shard: 1, Term: 1, Offers: []*wire.Offer{c.other}})
+		turns := 0
+		for range 10 {
+			turns += int(r.linkWithWork(&Session{}, []string{"f"}).shard)
+		}
+		if turns != c.turns {
+			t.Errorf("%s: the other shard got %d turns of 10, want %d", c.name, turns, c.turns)
 		}
 	}
 }

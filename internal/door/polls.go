@@ -13,8 +13,7 @@ const (
 	defaultWait = 30 * time.Second
 	longestWait = 60 * time.Second
 	// Clients speak every 250 ms. A job given to a paused one would be stuck until its lease ends.
-	aliveFor  = 600 * time.Millisecond
-	shardTurn = 50 * time.Millisecond
+	aliveFor = 600 * time.Millisecond
 	// Long enough for a failure to be logged, and for every door to hear of the retry.
 	spareFor = 200 * time.Millisecond
 )
@@ -131,32 +130,6 @@ func (l *link) claimFor(w *waiter) {
 	w.claim = &op{command: w.command, waiter: w}
 	l.claims++
 	l.add(w.claim)
-}
-
-// linkWithWork picks the shard for a claim. Shards take turns, but a session stays with one for a
-// moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
-// go out in one message. Longer jobs see a new shard at each poll.
-func (d *Door) linkWithWork(s *Session, formats []string) *link {
-	if d.now >= s.spareUntil {
-		s.spared = 0
-	}
-	if s.link != nil && d.now < s.linkUntil && s.link.hasWork(d.now, formats, s.spared) {
-		return s.link
-	}
-	for range d.links {
-		d.nextLink = (d.nextLink + 1) % len(d.links)
-		if l := d.links[d.nextLink]; l.hasWork(d.now, formats, s.spared) {
-			s.link, s.linkUntil = l, d.now+shardTurn
-			return l
-		}
-	}
-	return nil
-}
-
-func (l *link) hasWork(now time.Duration, formats []string, spared int) bool {
-	return !l.silent(now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool {
-		return int(o.GetJobs()) > l.claims+spared && slices.Contains(formats, o.GetFormat())
-	})
 }
 
 // free makes a claim's waiter idle again. The claim goes on until it has an outcome.

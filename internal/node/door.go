@@ -24,7 +24,7 @@ type doorHost struct {
 
 func newDoorHost(m *member) *doorHost {
 	h := &doorHost{member: m, mailbox: newMailbox()}
-	h.door = door.New(rand.Uint64()|1, m.genesis.Shards, h)
+	h.door = door.New(m.id, rand.Uint64()|1, m.genesis.Shards, h)
 	return h
 }
 

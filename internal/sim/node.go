@@ -97,7 +97,7 @@ func (w *world) boot(n *node) {
 	w.logf("node %d boots", n.id)
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
 	n.server = s
-	s.door = door.New(w.Uint64()|1, w.plan.genesis.GetShards(), s)
+	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
 	s.doorLoop.advance = func() {
 		s.doorLoop.due = false
 		s.door.Advance(s.clock())

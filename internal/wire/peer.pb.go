@@ -236,9 +236,11 @@ func (x *Report) GetLagMs() uint32 {
 
 // Roughly how many jobs of a format could start now. Never 0.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
-	Jobs          uint32                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
+	Jobs   uint32                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// How many the shard has lately granted a second.
+	Rate          uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Offer) GetFormat() string {
 func (x *Offer) GetJobs() uint32 {
 	if x != nil {
 		return x.Jobs
+	}
+	return 0
+}
+
+func (x *Offer) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
 	}
 	return 0
 }
@@ -454,10 +463,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
-	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"3\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"G\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"\xd0\x03\n" +
+	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\rR\x04rate\"\xd0\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +

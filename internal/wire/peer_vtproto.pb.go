@@ -235,6 +235,11 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rate))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Jobs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Jobs))
 		i--
@@ -568,6 +573,9 @@ func (m *Offer) SizeVT() (n int) {
 	}
 	if m.Jobs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Jobs))
+	}
+	if m.Rate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1233,6 +1241,25 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Jobs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rate", wireType)
+			}
+			m.Rate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
