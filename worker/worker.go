@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// pollWait also bounds how long a lost poll idles its slot.
+	// A worker's polls wait this long, and up to half more. That also bounds how long a lost poll idles its slot.
 	pollWait = 10 * time.Second
 	// At shutdown, mergers get this long to return. Then their jobs are handed back without them.
 	mergerGrace = 2 * time.Second
@@ -74,7 +74,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	w := &worker{Config: config}
 	w.Logger = cmp.Or(w.Logger, slog.Default())
 	// Workers that started together would otherwise renew all their polls at once, and a new job would wait behind that.
-	wait := pollWait - rand.N(pollWait/2)
+	wait := pollWait + rand.N(pollWait/2)
 	poll := &tampv1.PollRequest{
 		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
 		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
