@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -42,6 +43,7 @@ type source struct {
 	task       *worker.Task
 	codec      Codec
 	appendOnly bool
+	distance   *distance
 }
 
 func (c *cursor) next() error {
@@ -50,10 +52,12 @@ func (c *cursor) next() error {
 			if c.done = len(c.files) == 0; c.done {
 				return nil
 			}
+			began := time.Now()
 			in, err := openObject(c.ctx, c.task, c.files[0])
 			if err != nil {
 				return err
 			}
+			c.distance.saw(time.Since(began))
 			c.in, c.files, c.rows, c.digest = in, c.files[1:], 0, 0
 		}
 		more, err := c.read()

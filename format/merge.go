@@ -6,28 +6,23 @@ import (
 	"encoding/binary"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
-const (
-	// Runs are opened this many at a time, since a remote store takes tens of milliseconds to answer.
-	maxOpening = 16
-	// Progress is reported, and cancellation noticed, at every so many rows.
-	rowsPerReport = 1024
-)
+// Progress is reported, and cancellation noticed, at every so many rows.
+const rowsPerReport = 1024
 
 // Merger returns the means for a worker to do jobs of the format.
 func Merger(f Format) worker.Merger {
+	store := &distance{}
 	return worker.MergerFunc(func(ctx context.Context, task *worker.Task) (worker.Result, error) {
 		out, err := NewRunWriter(ctx, task, f)
 		if err != nil {
 			return worker.Result{}, err
 		}
 		defer out.Close()
-		m := &merge{source: source{ctx, task, out.codec, out.appendOnly}, dropTombstones: task.Job.GetMayDropTombstones()}
+		m := &merge{source: source{ctx, task, out.codec, out.appendOnly, store}, width: store.width(), dropTombstones: task.Job.GetMayDropTombstones()}
 		m.learner, _ = out.codec.(Learner)
 		if err := m.run(task.Job.GetInputs(), out.Add); err != nil {
 			return worker.Result{}, err
@@ -40,6 +35,8 @@ func Merger(f Format) worker.Merger {
 // merge is one pass over runs of one cell.
 type merge struct {
 	source
+	// width is how many runs are opened at once.
+	width          int
 	dropTombstones bool
 	// learner is nil if the codec is none, or if nothing will be written.
 	learner Learner
@@ -68,7 +65,7 @@ func (m *merge) run(runs []*tampv1.Run, emit func(*Row) error) error {
 			cursors[i].close()
 		}
 	}()
-	if err := start(m.ctx, cursors); err != nil {
+	if err := start(m.ctx, cursors, m.width); err != nil {
 		return err
 	}
 	for i := 0; i < len(runs) && m.learner != nil; i++ {
@@ -111,19 +108,6 @@ func (m *merge) drain(cursors []cursor, emit func(*Row) error) error {
 		tree.replay()
 	}
 	return nil
-}
-
-// start moves each cursor to its first row.
-func start(ctx context.Context, cursors []cursor) error {
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(maxOpening)
-	for i := 0; i < len(cursors) && failed.Err() == nil; i++ {
-		group.Go(cursors[i].next)
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 // tournament is a tree of losers. It finds the least row in one comparison a level, where a heap needs two.

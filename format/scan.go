@@ -21,7 +21,7 @@ func Scan(ctx context.Context, store worker.Store, f Format, table *tampv1.Table
 		return err
 	}
 	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	m := merge{source: source{ctx, task, codec, appendOnly(table)}, dropTombstones: true}
+	m := merge{source: source{ctx, task, codec, appendOnly(table), &distance{}}, width: maxOpening, dropTombstones: true}
 	for len(runs) > 0 {
 		cell, n := runs[0], 1
 		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {

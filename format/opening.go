@@ -1,0 +1,54 @@
+package format
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// A remote store takes tens of milliseconds to answer, so up to this many runs are opened at once.
+	maxOpening = 16
+	// One more is opened at once for each such part of the time that the store takes.
+	waitPerOpening = 2 * time.Millisecond
+)
+
+// A distance is the shortest time that a store has taken to give an input. Requests sent together hide
+// that much. Any more is a queue at the store, which they would only lengthen, each on its own connection.
+type distance struct{ shortest atomic.Int64 }
+
+func (d *distance) saw(took time.Duration) {
+	for {
+		old := d.shortest.Load()
+		if old != 0 && old <= int64(took) || d.shortest.CompareAndSwap(old, max(int64(took), 1)) {
+			return
+		}
+	}
+}
+
+// width is how many runs to open at once.
+func (d *distance) width() int {
+	return int(min(1+d.shortest.Load()/int64(waitPerOpening), maxOpening))
+}
+
+// start moves each cursor to its first row, width at a time.
+func start(ctx context.Context, cursors []cursor, width int) error {
+	group, failed := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range min(width, len(cursors)) {
+		group.Go(func() error {
+			for i := taken.Add(1) - 1; int(i) < len(cursors) && failed.Err() == nil; i = taken.Add(1) - 1 {
+				if err := cursors[i].next(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
