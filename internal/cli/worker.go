@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/quarrystone/tamp/format"
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/heap"
+	"github.com/quarrystone/tamp/internal/procs"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -71,6 +73,8 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return usageError{err}
 	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
+	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before Fit changes it.
+	defer procs.Fit(slots)()
 	logger := c.logger(out)
 	cl, nodes, err := c.dial(logger)
 	if err != nil {
@@ -97,5 +101,5 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	defer store.Close()
 	build := cmp.Or(c.Build, version())
 	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
-	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: int(c.Slots), Name: c.Name, Build: build, Logger: logger})
+	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: slots, Name: c.Name, Build: build, Logger: logger})
 }

@@ -1,0 +1,56 @@
+package procs
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+)
+
+func TestProcessorsComeBackAtOnceAndGoSlowly(t *testing.T) {
+	const cores = 16
+	g, have := governor{least: 2}, cores
+	for i, step := range []struct {
+		demand      float64
+		looks, want int
+	}{
+		{0.1, calmLooks - 1, cores},
+		{0.1, 1, 2},
+		{1.1, 5 * calmLooks, 2}, // Busy, but not crowded.
+		{100, 1, cores},
+		{100, 5 * calmLooks, cores},
+		{3, calmLooks, 8},
+		{3, 5 * calmLooks, 8},
+		{0, calmLooks, 2},
+	} {
+		for range step.looks {
+			if want := g.next(have, min(step.demand, float64(have))); want == all {
+				have = cores
+			} else {
+				have = min(have, want)
+			}
+		}
+		if have != step.want {
+			t.Fatalf("step %d left %d processors, want %d", i, have, step.want)
+		}
+	}
+}
+
+func TestFitKeepsProcessorsForItsTasksAndYieldsToTheEnvironment(t *testing.T) {
+	runtime.SetDefaultGOMAXPROCS()
+	before := runtime.GOMAXPROCS(0)
+	for _, c := range []struct {
+		variable    string
+		tasks, want int
+	}{{"", 16, 1}, {"", 17, min(2, before)}, {"", 1 << 20, before}, {"7", 1, before}} {
+		t.Setenv("GOMAXPROCS", c.variable)
+		synctest.Test(t, func(t *testing.T) {
+			stop := Fit(c.tasks)
+			synctest.Wait()
+			during := runtime.GOMAXPROCS(0)
+			stop()
+			if after := runtime.GOMAXPROCS(0); during != c.want || after != before {
+				t.Errorf("%+v: %d processors became %d, and then %d", c, before, during, after)
+			}
+		})
+	}
+}
