@@ -31,6 +31,7 @@ type replaced struct {
 }
 
 func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
+	began := time.Now()
 	var tables []*catalog.Garbage
 	store, err := r.inspect(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(1) })
 	if err != nil || len(tables) == 0 {
@@ -49,7 +50,8 @@ func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 	if len(tables) == roundTables || round.files >= maxFiles/2 {
 		return 0, err
 	}
-	return idleRest, err
+	// A rest on top of a long round would only make the next one larger.
+	return max(idleRest-time.Since(began), 0), err
 }
 
 func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {

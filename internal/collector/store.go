@@ -79,9 +79,9 @@ func deleteAll(ctx context.Context, store Store, paths []string) (map[string]err
 		deletes   errgroup.Group
 	)
 	deletes.SetLimit(parallelDeletes)
-	// A store works through one request's objects in turn, so a small round is spread out too.
-	size := min(max(len(paths)/parallelDeletes+1, 100), s3store.PageSize)
-	for batch := range slices.Chunk(paths, size) {
+	// Whole pages keep one request in flight until the collector falls behind. A store works through
+	// a request's objects in turn, so each further one is a further queue at its disk, ahead of writes.
+	for batch := range slices.Chunk(paths, s3store.PageSize) {
 		deletes.Go(func() error {
 			failed := store.Delete(ctx, batch)
 			mu.Lock()
