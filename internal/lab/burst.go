@@ -112,6 +112,7 @@ func runBurst(ctx context.Context, b *bench) error {
 	if r.StoreJobsPerS, probes, err = f.probeStore(ctx); err != nil {
 		return fmt.Errorf("time the store alone: %w", err)
 	}
+	b.sayf("the store alone did %.0f jobs a second", r.StoreJobsPerS)
 	if err := b.measure(ctx, load{feed: f.feed}); err != nil {
 		return err
 	}

@@ -79,6 +79,9 @@ func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args 
 		}
 		args = started.Nodes[node].SyncDelayArgs()
 	}
+	if cfg.snapshotBytes > 0 {
+		args = append(args, "--test-snapshot-floor", fmt.Sprint(cfg.snapshotBytes))
+	}
 	if cfg.fault != faultCut {
 		return args, nil
 	}

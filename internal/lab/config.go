@@ -33,6 +33,7 @@ type config struct {
 	dir                           string
 	nodes, shards, replicas       int
 	syncDelay, deleteDelay, lease time.Duration
+	snapshotBytes                 uint64
 
 	jobs          int
 	duration      time.Duration
@@ -69,7 +70,7 @@ func defaults(s scenario) config {
 }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease"}
+var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload (default: a fresh one)")
@@ -89,6 +90,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard (default: as for tamp init)")
 	f.DurationVar(&c.syncDelay, "sync-delay", 0, "time added to every sync of the log")
 	f.DurationVar(&c.deleteDelay, "delete-delay", c.deleteDelay, "how long replaced files stay (default: as for tamp init)")
+	f.Uint64Var(&c.snapshotBytes, "snapshot-bytes", 0, "fewest bytes of log between two snapshots (default: as for tamp server)")
 	f.DurationVar(&c.lease, "lease", 0, "length of a lease (default: as for tamp init)")
 
 	f.IntVar(&c.jobs, "jobs", c.jobs, "jobs to make possible; 0 goes on for --duration")

@@ -224,7 +224,7 @@ func (c *Cluster) Close() error {
 		errs = append(errs, os.RemoveAll(c.MarkerDir(i)))
 	}
 	if c.config.Dir == "" && c.Dir != "" {
-		errs = append(errs, os.RemoveAll(c.Dir))
+		errs = append(errs, removeAll(c.Dir))
 	}
 	for _, file := range c.held {
 		errs = append(errs, file.Close())
