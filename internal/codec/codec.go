@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Codec is forced on each connection and server. Registering it would change the host program's gRPC.
@@ -19,6 +17,8 @@ type generated interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
+
+type decodable interface{ UnmarshalVT([]byte) error }
 
 // Encoded is a message that its sender has encoded. Sending copies it.
 type Encoded []byte
@@ -58,14 +58,11 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2. The message must be empty.
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(interface{ UnmarshalVT([]byte) error })
+	m, ok := v.(decodable)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
-	if listing, ok := v.(*tampv1.Listing); ok {
-		return unmarshalListing(buf.ReadOnlyData(), listing)
-	}
-	return m.UnmarshalVT(buf.ReadOnlyData())
+	return unmarshal(buf.ReadOnlyData(), m)
 }

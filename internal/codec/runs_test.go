@@ -22,16 +22,16 @@ func listingOf(runs, files int) *tampv1.Listing {
 	return m
 }
 
-func marshal(tb testing.TB, m *tampv1.Listing) []byte {
+func marshal(tb testing.TB, m generated) []byte {
 	tb.Helper()
-	b, err := m.MarshalVT()
+	b, err := Append(nil, m)
 	if err != nil {
 		tb.Fatal(err)
 	}
 	return b
 }
 
-func FuzzListingDecodesAsTheGeneratedCodeDoes(f *testing.F) {
+func FuzzRunsDecodeAsTheGeneratedCodeHasThem(f *testing.F) {
 	newer := listingOf(3, 2)
 	newer.Runs[1].Files[1].ProtoReflect().SetUnknown([]byte{15 << 3, 1})
 	newer.Runs[2].ProtoReflect().SetUnknown([]byte{15 << 3, 1})
@@ -41,24 +41,27 @@ func FuzzListingDecodesAsTheGeneratedCodeDoes(f *testing.F) {
 		f.Add(b[:len(b)/2])
 		f.Add(append(b, 0x92, 0, 2, 4<<3, 9, 0x12, 0)) // A run with a long tag, then one with a short one.
 	}
+	grant := &tampv1.Answer{Id: 1, Lease: &tampv1.Lease{Prefix: "p", TableId: 64, Job: &tampv1.Job{Id: 3, Inputs: newer.Runs, MayDropTombstones: true}}}
+	f.Add(marshal(f, &tampv1.SessionResponse{Answers: []*tampv1.Answer{grant, {Id: 2, Verdict: &tampv1.Verdict{Version: 4}}, grant}, Elsewhere: true}))
+	f.Add(append(marshal(f, grant), marshal(f, grant)...)) // Two leases merge into one.
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if proto.Unmarshal(b, &tampv1.Listing{}) != nil {
-			_ = unmarshalListing(b, &tampv1.Listing{}) // The generated code accepts some of these. None may panic.
-			return
-		}
-		want, got := &tampv1.Listing{}, &tampv1.Listing{}
-		wantErr, input := want.UnmarshalVT(b), append([]byte{}, b...)
-		err := unmarshalListing(input, got)
-		clear(input) // gRPC reuses it.
-		if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
-			t.Fatalf("got %v (%v), want %v (%v)", got, err, want, wantErr)
+		for _, empty := range []proto.Message{&tampv1.Listing{}, &tampv1.SessionResponse{}, &tampv1.Answer{}} {
+			want, got, input := proto.Clone(empty), proto.Clone(empty), append([]byte{}, b...)
+			err := unmarshal(input, got.(decodable))
+			clear(input) // gRPC reuses it.
+			if proto.Unmarshal(b, empty) != nil {
+				continue // The generated code accepts some of these. None may panic.
+			}
+			if wantErr := want.(decodable).UnmarshalVT(b); (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+				t.Fatalf("got %v (%v), want %v (%v)", got, err, want, wantErr)
+			}
 		}
 	})
 }
 
 func TestAppendingToADecodedListingChangesNothingElse(t *testing.T) {
 	want, got := listingOf(3, 2), &tampv1.Listing{}
-	if err := unmarshalListing(marshal(t, want), got); err != nil {
+	if err := unmarshal(marshal(t, want), got); err != nil {
 		t.Fatal(err)
 	}
 	for _, run := range got.Runs {

@@ -2,56 +2,99 @@ package codec
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// unmarshalListing decodes a part of a listing into a few large blocks. The generated decoder makes seven
-// objects for each file, which is most of a listing's cost. Whoever keeps one run keeps the whole part in memory.
-func unmarshalListing(b []byte, m *tampv1.Listing) error {
-	d := runDecoder{data: b}
-	var runs []extent
+// unmarshal is the generated decoder, except for the runs in listings and grants. For those it would make seven
+// objects a file, which is most of a client's cost. The numbers are those of the fields that lead to the runs.
+func unmarshal(b []byte, m decodable) (err error) {
+	switch m := m.(type) {
+	case *tampv1.Listing:
+		m.Runs, err = unmarshalRuns(b, m, 2)
+		return err
+	case *tampv1.SessionResponse:
+		return divert(b, m, 1, func(at extent) error {
+			answer := &tampv1.Answer{}
+			m.Answers = append(m.Answers, answer)
+			return unmarshal(at.of(b), answer)
+		})
+	case *tampv1.Answer:
+		return divert(b, m, 2, func(at extent) error { return unmarshal(at.of(b), made(&m.Lease)) })
+	case *tampv1.Lease:
+		return divert(b, m, 5, func(at extent) error { return unmarshal(at.of(b), made(&m.Job)) })
+	case *tampv1.Job:
+		inputs, err := unmarshalRuns(b, m, 3)
+		m.Inputs = append(m.Inputs, inputs...)
+		return err
+	}
+	return m.UnmarshalVT(b)
+}
+
+func made[T any](field **T) *T {
+	if *field == nil {
+		*field = new(T)
+	}
+	return *field
+}
+
+// divert decodes b into m, but passes each value of one field to each instead.
+func divert(b []byte, m decodable, field protowire.Number, each func(extent) error) error {
+	decoded := 0
 	for at := 0; at < len(b); {
-		if run, ok := d.delimited(at+1, len(b)); ok && b[at] == 2<<3|delimited {
-			runs, at = append(runs, run), run.end
-			continue
-		}
-		_, _, n := protowire.ConsumeField(b[at:])
+		number, kind, n := protowire.ConsumeTag(b[at:])
 		if n < 0 {
 			return protowire.ParseError(n)
 		}
-		if err := m.UnmarshalVT(b[at : at+n]); err != nil {
-			return err
+		size := protowire.ConsumeFieldValue(number, kind, b[at+n:])
+		if size < 0 {
+			return protowire.ParseError(size)
 		}
-		if at += n; len(m.Runs) > 0 {
-			// A run's tag was not in its shortest form, and order must be kept.
-			m.Reset()
-			return m.UnmarshalVT(b)
-		}
-	}
-	if len(runs) == 0 {
-		return nil
-	}
-	d.text, d.pointers = string(b), make([]*tampv1.File, 0, len(runs))
-	block := make([]tampv1.Run, len(runs))
-	m.Runs = make([]*tampv1.Run, len(runs))
-	for i, run := range runs {
-		m.Runs[i], d.runsLeft = &block[i], len(runs)-i
-		if !d.run(run, &block[i]) {
-			// It has a newer release's field, or is damaged.
-			block[i].Reset()
-			if err := block[i].UnmarshalVT(b[run.start:run.end]); err != nil {
+		end := at + n + size
+		if number == field && kind == protowire.BytesType {
+			_, lengthBytes := protowire.ConsumeVarint(b[at+n:])
+			if err := errors.Join(m.UnmarshalVT(b[decoded:at]), each(extent{at + n + lengthBytes, end})); err != nil {
 				return err
+			}
+			decoded = end
+		}
+		at = end
+	}
+	return m.UnmarshalVT(b[decoded:])
+}
+
+// unmarshalRuns decodes b into m, but returns a field of runs, in a few blocks. Whoever keeps one run keeps them all.
+func unmarshalRuns(b []byte, m decodable, field protowire.Number) ([]*tampv1.Run, error) {
+	found := make([]extent, 0, 16)
+	err := divert(b, m, field, func(at extent) error {
+		found = append(found, at)
+		return nil
+	})
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	d := runDecoder{data: b, text: string(b), pointers: make([]*tampv1.File, 0, len(found))}
+	runs, block := make([]*tampv1.Run, len(found)), make([]tampv1.Run, len(found))
+	for i, at := range found {
+		runs[i], d.runsLeft = &block[i], len(found)-i
+		if !d.run(at, runs[i]) {
+			// It has a newer release's field, or is damaged.
+			runs[i].Reset()
+			if err := runs[i].UnmarshalVT(at.of(b)); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return runs, nil
 }
 
-// An extent is part of a runDecoder's data.
+// An extent is part of an encoded message.
 type extent struct{ start, end int }
+
+func (e extent) of(b []byte) []byte { return b[e.start:e.end] }
 
 // A runDecoder reads the fields of tampv1.Run and tampv1.File. Its methods report false for anything else.
 type runDecoder struct {
