@@ -78,6 +78,15 @@ func TestProgramGetsTheJobAndItsOutputsAreUploaded(t *testing.T) {
 	}
 }
 
+func TestProgramGetsTheEnvironmentWithoutTheStoresKeys(t *testing.T) {
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("ENGINE_MODE", "fast")
+	_, _, err := merge(t.Context(), t, 0, `echo "<$AWS_SECRET_ACCESS_KEY|$ENGINE_MODE>" >&2; exit 1`)
+	if err == nil || !strings.Contains(err.Error(), "<|fast>") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestMisbehavingProgramFailsItsAttemptAndUploadsNothing(t *testing.T) {
 	outside := t.TempDir()
 	if err := os.WriteFile(filepath.Join(outside, "x"), []byte("private"), 0o600); err != nil {

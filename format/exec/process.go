@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -36,7 +38,7 @@ func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress
 	stdout, stderr := &capped{abort: abort}, &tail{}
 	cmd := exec.CommandContext(ctx, m.command[0], m.command[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(stdin), stdout, stderr
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+scratch)
+	cmd.Env = append(slices.DeleteFunc(cmd.Environ(), isForTheStore), "TMPDIR="+scratch)
 	cmd.SysProcAttr = ownGroup()
 	cmd.WaitDelay = strayWait
 	killGroup := func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
@@ -85,3 +87,6 @@ func (t *tail) Write(p []byte) (int, error) {
 	t.data = t.data[max(0, len(t.data)-stderrBytes):]
 	return len(p), nil
 }
+
+// The program reads only local files, and every reader of the cluster can see the end of what it logs.
+func isForTheStore(variable string) bool { return strings.HasPrefix(variable, "AWS_") }
