@@ -95,11 +95,11 @@ func TestEngineMovesInAndOut(t *testing.T) {
 
 	manifest := r.engine("past")
 	wrongSize := strings.Replace(manifest, `"bytes":100`, `"bytes":101`, 1)
-	err = cli.Run(ctx, []string{"import", "--check-store", "-"}, strings.NewReader(wrongSize), io.Discard, io.Discard)
+	err = cli.Run(ctx, []string{"import", "-"}, strings.NewReader(wrongSize), io.Discard, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "line 2") {
 		t.Fatalf("a wrong size gave %v", err)
 	}
-	r.tamp(manifest, "import", "--check-store", "-")
+	r.tamp(manifest, "import", "-")
 	r.tamp("", "verify")
 	r.engine("put", "user000=new", "user001")
 	r.engine("put", "user000=new")

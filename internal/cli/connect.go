@@ -125,6 +125,8 @@ type connection struct {
 	timeout time.Duration
 }
 
+func (c *connection) hasStore() bool { return c.node.GetSettings().GetStore().GetEndpoint() != "" }
+
 // bound limits one call. The client would otherwise keep trying for ever.
 func (c *connection) bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, c.timeout)

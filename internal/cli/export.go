@@ -33,8 +33,7 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		deletes := conn.node.GetSettings().GetStore().GetEndpoint() != ""
-		if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 && deletes && !c.Unpaused {
+		if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 && conn.hasStore() && !c.Unpaused {
 			return fmt.Errorf("nothing was exported: deleting is on in table %q, so this cluster could delete files that the manifest names. "+
 				`Run "tamp pause --all --merging --deleting" first. If nothing will read the files, add --unpaused`, tables[i].Spec.Name)
 		}

@@ -29,7 +29,7 @@ const (
 type importCmd struct {
 	Manifest   string `arg:"" help:"A JSON Lines file, or - for standard input."`
 	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
-	CheckStore bool   `help:"Also check that each object is in the store at its size. It takes a request for each."`
+	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check that each object is in the store at its size, which takes a request for each. On by default."`
 	connectFlags
 }
 
@@ -71,7 +71,7 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		for _, t := range tables {
 			fresh += filesIn(t.fresh)
 		}
-		if err == nil && c.CheckStore {
+		if err == nil && c.CheckStore && conn.hasStore() {
 			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "found in the store", fresh))
 		}
 		if err != nil {
