@@ -44,6 +44,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Slots share a frame](slots-share-a-frame.md) | How does a client batch without a timer? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
 | [Following changes](following-changes.md) | What does a replica remember for readers that cache a listing? |
+| [Listings without messages](listings-without-messages.md) | Why did listing one busy cell cost most of the commit rate? |
 | [The Python client](python-client.md) | Where does a snapshot's schema come from, and what surprised in pyarrow and DuckDB? |
 
 ## Files and the store
@@ -65,6 +66,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Access control](access-control.md) | How are members and clients checked, at no cost for each job? |
+| [Warnings that became defaults](safe-defaults.md) | Which caveats hid an unsafe default? |
 | [Backup holds](backup-holds.md) | How does a backup keep its files? |
 | [Restoring beside the old cluster](restoring-beside-the-old-cluster.md) | Who may delete what, when two clusters share files? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |

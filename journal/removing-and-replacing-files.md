@@ -21,4 +21,15 @@ The first fix derived all the table's hints again, as a forced merge did. On the
 | Remove a file | 1.7 ms, 113 ms | 0.6 ms, 0.4 ms |
 | Force one window | 0.9 ms, 42 ms | 0.1 ms, 0.1 ms |
 
-Dropping a million runs still takes 196 ms in one entry. Doing it in steps would give up one transaction.
+**Dropping a million runs** was first timed at 196 ms, in cells of 1,000 and with no backup. But a cluster has backups by default, and cells may be small.
+The worst case was then long enough to cause an election. A drop changed the tree once for each cell, and made a message for each file that a backup names.
+It now takes out 32 KiB of runs at a time, across cells. `BenchmarkDrop`, on a busy machine, where a figure can vary by half:
+
+| A million runs | Before, without and with a backup | After |
+| --- | --- | --- |
+| The table | 49 ms, 278 ms | 87 ms, 96 ms |
+| Cells of 1,000 | 277 ms, 380 ms | 232 ms, 250 ms |
+| Cells of 10 | 415 ms, 674 ms | 190 ms, 261 ms |
+
+It is still linear. Dropping in steps would give up one transaction. Filing the garbage in later entries needs new replicated state, and by the profile would save
+about a quarter: most of the rest is counting what goes and taking it from the tree. Totals in each page would remove the counting, at a cost to every commit. Neither was built.

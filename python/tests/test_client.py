@@ -13,7 +13,6 @@ import pyarrow as pa
 import pytest
 
 import tamp
-from tamp._store import _region_of
 from tamp import _nodes, _store
 
 ROWS = pa.table({"k": [2, 1], "v": ["b", "a"]})
@@ -215,7 +214,7 @@ def test_roles_and_certificates(client: tamp.Client, command: Command, events: s
     ],
 )
 def test_the_region_comes_from_the_endpoint(host: str, region: str) -> None:
-    assert _region_of(host) == region
+    assert _store._region_of(host) == region
 
 
 # os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.

@@ -1,0 +1,26 @@
+# Warnings that became defaults
+
+A caveat in the docs protects only those who read it. Each was reread with one question: what happens to someone who types the shortest command?
+
+| The caveat | What the default did | Now |
+| --- | --- | --- |
+| After a restore, a credential revoked since the backup is valid again | Let its holder in | The restore revokes them all unless told to keep them, and `tamp init` asks which |
+| Pause deleting before an export | Printed a note, under a manifest whose files could go in 10 minutes | It refuses without `--unpaused` |
+| A path is imported once, so check the store first | Made a wrong size permanent | It checks |
+| A merger program has the store's keys | One that logs its environment showed them to every reader, in `tamp jobs` | It has no `AWS_` variable |
+| Tamp refuses a credential's file that all can read | The Python package did not | It does |
+
+Revoking from the command, just after the restore, needed no new field. But the cluster would serve the old credentials meanwhile, which is time enough to make another. So the choice is in the genesis.
+
+Left as they are: an override can still lose a revocation, since revoking everything would stop the fleet of a cluster that has only just come back.
+`--no-sync` and `--insecure` are off by default and say what they cost.
+
+## What the libraries' source showed
+
+| Assumption | Found |
+| --- | --- |
+| minio-go reaches the endpoint that it is given | For AWS it goes to a dual-stack host instead, which is now turned off. For a region that its table lacks it goes to us-east-1, and nothing here prevents that. |
+| The region may be left out if the endpoint shows it | True in Go. Python signed for us-east-1, and now reads the endpoint too. |
+| gRPC dials directly | It obeys `HTTPS_PROXY`. Members already opt out, and the client's page now says so. |
+| A Pebble sstable has each key once | Not if its engine had snapshots. The merge refuses such a file by name, and does not pick a value. |
+| parquet-go's limits are out of reach | 32,767 row groups of 32 MiB are a terabyte. Past 255 levels of nesting it panics, which fails only that attempt. |
