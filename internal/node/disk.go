@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/logstore"
@@ -80,7 +82,14 @@ func (n *Node) diskFault(step string, err error) error {
 }
 
 // Write implements replica.Env.
-func (h *shardHost) Write(w *replica.Write) { h.writes <- w }
+func (h *shardHost) Write(w *replica.Write) {
+	h.writes <- w
+	if xYield {
+		runtime.Gosched()
+	}
+}
+
+var xYield = os.Getenv("X_YIELD") != ""
 
 func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 	written := func(now time.Duration) { h.shard.Replica().Written(now) }
@@ -99,6 +108,9 @@ func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 					h.node.fail(fmt.Errorf("stopping, because this node cannot write its sync marker: %w; make room in --marker-dir, then restart", err))
 					return
 				}
+			}
+			for _, e := range w.Then {
+				h.Send(e.To, e.Message)
 			}
 			h.writingSince.Store(0)
 			h.noteState(w.State)
