@@ -7,7 +7,6 @@ package dispatch
 
 import (
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -200,14 +199,7 @@ func (d *Dispatcher) Waited() time.Duration { return d.waited }
 
 // turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
 // cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
-func turnLength(batch int) int {
-	if xLong {
-		return min(1+batch/2, 32)
-	}
-	return min(1+batch/8, 32)
-}
-
-var xLong = os.Getenv("X_LONG") != ""
+func turnLength(batch int) int { return min(1+batch/8, 32) }
 
 func (t *table) take(c choice, g *wire.Grant) {
 	g.Partition, g.Window, g.Positions = c.hint.Partition, c.hint.Window, make([]uint64, len(c.inputs))

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"runtime"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/logstore"
@@ -82,14 +80,7 @@ func (n *Node) diskFault(step string, err error) error {
 }
 
 // Write implements replica.Env.
-func (h *shardHost) Write(w *replica.Write) {
-	h.writes <- w
-	if xYield {
-		runtime.Gosched()
-	}
-}
-
-var xYield = os.Getenv("X_YIELD") != ""
+func (h *shardHost) Write(w *replica.Write) { h.writes <- w }
 
 func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 	written := func(now time.Duration) { h.shard.Replica().Written(now) }
@@ -108,9 +99,6 @@ func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
 					h.node.fail(fmt.Errorf("stopping, because this node cannot write its sync marker: %w; make room in --marker-dir, then restart", err))
 					return
 				}
-			}
-			for _, e := range w.Then {
-				h.Send(e.To, e.Message)
 			}
 			h.writingSince.Store(0)
 			h.noteState(w.State)

@@ -8,7 +8,6 @@ package replica
 import (
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -63,16 +62,7 @@ type Write struct {
 	DropThrough  uint64
 	Entries      []*wire.LogEntry
 	State        *wire.DiskState
-	Then         []Envelope
 }
-
-// Envelope is a message and its member.
-type Envelope struct {
-	To      uint64
-	Message *wire.ReplicaMessage
-}
-
-var xAck = os.Getenv("X_ACK") != ""
 
 // Birth is the write by which init marks a shard's empty disk, before it stores the genesis.
 // It is never made on a disk that has a state, nor when the genesis comes from a peer.

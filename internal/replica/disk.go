@@ -114,12 +114,6 @@ func (r *Replica) nextWrite() *Write {
 	d.last, d.snapshot = l.handed, l.snapshot
 	d.dirty, d.writing, d.startedAt = false, w, r.ticks
 	d.current, d.next = d.next, waiters{}
-	if xAck {
-		for _, e := range d.current.messages {
-			w.Then = append(w.Then, Envelope{e.to, e.message})
-		}
-		d.current.messages = nil
-	}
 	return w
 }
 
