@@ -196,7 +196,8 @@ func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 	if first < end && old[end-1].Position > s.Last {
 		end--
 	}
-	runs, total, added := append(c.newRuns[:0], old[:first]...), t.size, string(packed)
+	runs, total, added := c.newRuns[:0], t.size, string(packed)
+	runs = append(runs, old[:first]...)
 	for rest := added; rest != ""; {
 		runs = append(runs, Run{})
 		rest = runs[len(runs)-1].cut(rest)
