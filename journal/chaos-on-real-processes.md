@@ -62,5 +62,4 @@ Reading those histories showed that the client gave its observer no time for its
 After the first run we judged the 200,000 refusals a second harmless. The second run missed the 80% target badly, with almost no verdict for 12 s. It kept no logs, and other work had taken
 its cores, so we starved a run on purpose and compared. Backing off halves the refusals, and we kept it. That is one pair of runs, and the load of 200 was not repeated.
 
-**Still open.** On 3 cores both clients saw the leader change under overload, and a commit of 9 s. Our guess, not measured: doors resend every waiting command every 600 ms, and all
-of them to a new leader, whose loop then misses its heartbeats.
+On 3 cores both clients saw the leader change under overload, and a commit of 9 s. [Copies for a slow leader](copies-for-a-slow-leader.md) has the causes.

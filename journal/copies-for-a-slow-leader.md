@@ -37,6 +37,43 @@ Three runs at once on 2 busy cores still fail, with either fix: an ingest's leas
 
 **A wrong guess.** We blamed table turns for starving the hottest table. With two runs on 2 cores, one queue stalled for 7.0, 7.6, 8.2 and 9.2 s, and turns for 8.2, 8.2, 9.7 and 10.7 s.
 
-**What is left.** In one traced run with both fixes (`stall_ms` 3,795), no client moved for "elsewhere". But 24 moves were for a second's silence from a live node,
-and every commit over 3 s was on one of 13 streams. So some connections go unserved for seconds while others flow. We do not know whether the node's scheduler or the lab's
-is at fault. The Python client's moves were not changed.
+## Why streams fell silent
+
+After those fixes no client moved for "elsewhere", yet dozens left a live node for a second's silence. We took Go's execution traces of the lab and of two nodes, with three
+runs on 2 cores, and measured how long each goroutine was ready before it ran. In the nodes the longest wait was 162 ms. **In the lab it was 4.2 s**, and 362 times a connection's reader waited over 500 ms.
+
+Go puts a goroutine that the network wakes on its global queue, which a busy processor serves once in 61 turns. One that a timer wakes goes to the front. So the client's
+ticks ran on time while the node's answers lay unread, and "ticks that were handled" did not mean that the client had been listening. A tick now yields first, and so waits on the same queue.
+
+| Side by side on 2 cores, two rounds | Moves for silence | Jobs granted again | `stall_ms` |
+| --- | --- | --- | --- |
+| As it was | 117 / 102 | 8,168 / 4,466 | 16,692 / 11,287 |
+| Ticks yield after 500 ms of silence | 22 / 40 | 2,127 / 2,676 | 9,710 / 12,197 |
+| **Every tick yields** | 0 / 0 | 165 / 71 | 5,180 / 5,357 |
+
+The price: a client whose queue takes longer than 50 ms to go round needs 20 rounds to leave a silent node. Asking the socket for unread bytes would be exact, but a user's dialer replaces ours, and it would miss a ping that is never written.
+
+## Three more, once the coordinators starve
+
+With `--worker-processes 6` the kernel gives the workers their share, a coordinator gets a tenth of a core, and the stall was 25 to 40 s. Each fix uncovered the next.
+
+1. **Elections.** A log of slow rounds showed a full entry taking 200 to 1,000 ms, on the loop that also makes heartbeats. Each new leader got every command again, and was slower.
+   A timer now repeats the last heartbeats, or the replies, while the loop is busy. To Raft those are duplicates, which the simulator already makes. It stops after 2 s, so a stuck loop is still replaced.
+2. **Moves.** The leader's echoes were as late, so doors sent their clients elsewhere, each to the back of the queue. A report now says how late the leader's ticks are, and a door allows for that.
+   It is an average, so one pause barely moves it.
+3. **One queue for all copies.** Printing the slow results showed that the slowest were all ready within a second of the kill. They had committed, and lost their verdicts. A closed lease has no table, so
+   their copies joined every other late copy in one queue, which got 32 places each time that thousands of tables had had a turn. The leader now answers them from its catalog: a commit is final.
+
+| Each row adds to the last; three runs at once on 2 busy cores | Last term | Moves for "elsewhere" | `stall_ms` |
+| --- | --- | --- | --- |
+| Ticks yield | 6 / 14 / 12 | 61 / 203 / 189 | 25,834 / 38,094 / 39,588 |
+| Heartbeats are repeated | 2 / 2 / 2 | 99 / 98 / 60 | 27,052 / 32,224 / 30,981 |
+| Doors allow for the lag | 2 / 3 / 2 | 0 / 3 / 0 | 11,346 / 12,876 / 11,564 |
+| **Committed copies skip the log** | 3 / 2 / 2 | 10 / 0 / 16 | 3,344 / 3,114 / 3,618 |
+
+Other work shared those cores, unevenly, and the second row ran beside other builds. Two more runs of the third row stalled for 19 and 21 s. Cutting entries by time, not size, would shorten the rounds too. We did not build it, since receiving a flood of resent commands took as long as any entry.
+
+FINAL
+
+**What is left.** With all clients in one starved process, the stall is that process's own queue. On a starved leader, a hot table's results wait behind other tables' ingests, for up to 9 s, though the table keeps getting verdicts.
+The Python client's moves were not changed.

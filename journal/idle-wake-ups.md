@@ -16,7 +16,7 @@ thing to count is moments at which the process is awake. We counted its threads'
 | Reports leave with Raft's heartbeats, and a door's ping follows a report | | 1,813 / 1,673, 9.2 / 8.1% |
 
 All were kept. No timeout changed, and reports and doors' pings only go earlier. Later runs read 6.0% with one shard, and 5.0% and 8.8% with three.
-With three shards the target is probably still missed: every node then leads, and exchanges heartbeats and reports with both others every 50 ms.
+With three shards every node leads, and exchanges heartbeats and reports with both others every 50 ms.
 
 **Not kept.**
 - Reports and pings on fixed 50 and 100 ms marks of the node's clock: 8.2% against 8.3%. `strace` showed why. Raft beats on every second tick from its
@@ -25,8 +25,38 @@ With three shards the target is probably still missed: every node then leads, an
 - Ticks at the same moments on all nodes, by wall clock. Not built: followers that drew the same timeout would then always split the vote.
 - Slower heartbeats or clients' pings. They set the failover bounds.
 
-**20,000 polls** left the median start delay as it was: 12.2 ms against 14.6 ms with 600, over 15 jobs each. The worst were 87 and 35 ms, at a load
-average over 150, which says little either way.
+## The monitor thread
+
+A quiet machine then read 5.7 to 7.4% with three shards. An execution trace showed that we had counted the wrong thing: the process woke only 157 times a second,
+but its threads slept about 1,600 times. Go's monitor thread made half of those. Any system call wakes it, and it then polls every 20 µs until the process is idle.
+A socket of Go's never blocks, so `transport.Direct` reads and writes without telling the scheduler.
+
+Each row is the busiest coordinator's share of a core, beside the unchanged build in the same runs, on 16 busy cores. Each change was built.
+
+| Change | With it, % | Unchanged, % |
+| --- | --- | --- |
+| Pebble's 100 ms ticker off | 6.7 / 6.1 | 7.2 / 6.5 |
+| That, and clients' pings wait for the tick | 6.3 / 5.6 | 7.2 / 6.5 |
+| That ticker off, and heartbeat replies and doors' pings wait for the next message | 5.8 / 5.2 | 7.2 / 6.5 |
+| All three, and heartbeats and empty reports wake no loop | 4.9 / 5.2 / 5.2 | 6.3 / 6.4 / 6.4 |
+| Those, fewer receipts, and one connection for each peer | 4.2 / 4.3 / 4.3 | 6.3 / 6.4 / 6.4 |
+| `GOMAXPROCS=1` | 4.0 / 3.8 | 7.2 / 6.5 |
+| **Direct socket calls, alone** | **4.9 / 4.4 / 3.9** | 6.9 / 6.0 / 5.6 |
+| Direct calls, and loops sleep through ticks that only count | 4.7 / 4.2 / 3.8 | 6.9 / 6.0 / 5.6 |
+| Direct calls, that ticker off, and replies wait | 4.1 / 4.1 / 3.9 | 7.1 / 6.8 / 6.6 |
+
+Only the direct calls were kept: they save three tenths, and move no timer. Sleeping through ticks was our favourite, and saved 0.2 points for a second kind of tick.
+Replies that wait save 0.6 more, but delay a lagging follower's catch-up, and one connection would put heartbeats behind reports. We did not build a governor that
+drops to one processor when idle: a starved node uses as little CPU as an idle one, and raising the number waits for a collection to end.
+gRPC's bandwidth probes were already off.
+
+## 20,000 polls
+
+They left the median start as it was, but the worst went from 7 ms to 43 to 60. We suspected the door's sweep over all polls. But every poll waited exactly 10 s, so all
+20,000 were answered and made again at once, and a job that came then waited behind them. Each worker now draws its wait from 10 to 15 s. One wait for each slot
+would spread them further, but would cost a message for each poll in place of one for each worker.
+
+POLLS
 
 ## Stalls that were the machine's
 

@@ -17,6 +17,7 @@ Both were foreseen, not met. Each has a test. The options below were weighed on 
 Silence is counted in 50 ms ticks that the client handled, not read from a clock. A ticker drops the ticks of a
 process that is stopped or starved, so there is no pause to detect and no threshold for one. Resends are counted the
 same way, and only while the node is talking. Renewals do use the clock: after a pause they should go at once.
+That was wrong for a starved process, whose timers go first, until [each tick yielded](copies-for-a-slow-leader.md#why-streams-fell-silent).
 
 ## The slow link
 

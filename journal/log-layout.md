@@ -33,6 +33,8 @@ from damage would then be ours to get right.
 - `Commit` hands a failed sync to `Logger.Fatalf`. `ApplyNoSyncWait` with `SyncWait` returns it, so the node can exit with a sentence.
   A failure while Pebble rotates its write-ahead log or writes its manifest still panics. That is loud, and acknowledges nothing.
 - A failed flush is only reported to a listener and retried, until writes stall. The node treats any background error as fatal.
+- On a bad checksum Pebble flips each of 327,680 bits in turn, to name the damage. With blocks of 256 KiB, chaos showed a boot held up for 13.7 s. Blocks are now 16 KiB,
+  but an entry is never split, so by that rate a damaged entry of 1 MiB takes about a minute to find. No option turns the search off.
 - Without its manifest marker, a store opens as new. We refuse that unless the folder is empty.
 - `vfs.File.Write` may change the slice that it is given, and the in-memory one does under `-race`. That broke decoding a snapshot while storing it.
 - Damage to the last write cannot be told from a torn write. It reads as an older disk, which the sync marker or the boot protocol must catch anyway.

@@ -28,6 +28,8 @@ const (
 
 	jobDuration = 500 * time.Millisecond
 	longJobs    = 0.01
+	// Faults stop the work for about a quarter of a run, and a paused worker has a sixth of the slots.
+	catchUp = 1.5
 )
 
 // A plan is the workload, which every process of a run works out alike. Times are on the history's clock.
@@ -138,9 +140,9 @@ func (p *plan) jobTime(lease uint64) time.Duration {
 	return between(random, jobDuration/2, 3*jobDuration/2)
 }
 
-// slots gives each worker process a share of 600 for 500 jobs/s, and room for the long jobs.
+// slots gives each worker process a share of 600 for 500 jobs/s, long jobs included, times catchUp.
 func (p *plan) slots() int {
-	busy := float64(p.Producers) / stepEvery.Seconds() * (1.1 + longJobs*2*p.Lease.Seconds())
+	busy := float64(p.Producers) / stepEvery.Seconds() * (1.1 + longJobs*2*p.Lease.Seconds()) * catchUp
 	return max(int(math.Round(busy/workerProcesses)), 2)
 }
 
