@@ -75,9 +75,10 @@ var cycle = scenario{
 }
 
 var idle = scenario{
-	name:     "idle",
-	about:    "Polls held open, and single jobs after long gaps.",
-	defaults: func(c *config) { c.jobs, c.gap, c.listings = 10, 3*time.Second, 0 },
+	name:  "idle",
+	about: "Polls held open, and single jobs after long gaps.",
+	// With two writers for each of 20,000 slots, starting and ending them would delay the first job and the last.
+	defaults: func(c *config) { c.jobs, c.gap, c.listings, c.writers = 10, 3*time.Second, 0, 64 },
 	flags: func(c *config, f *flag.FlagSet) {
 		f.DurationVar(&c.gap, "gap", c.gap, "time between jobs, unless --rate is given")
 	},
