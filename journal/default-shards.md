@@ -10,6 +10,16 @@ The default was one shard. A shard's step loop runs on one core and was the bott
 
 We chose the second. The rule is in `client/init.go`; a restore keeps the backup's number.
 
+Measured later, at ea55455, on one machine: three nodes pinned to three cores each, and two labs of 2,400 slots on seven other cores, of which they used at most four. One run each.
+
+| Shards | `cycle`, jobs/s | Cores busy on each node | `commit`, jobs/s |
+| --- | --- | --- | --- |
+| 1 | 34,639 | 1.7, 1.2, 1.2 | 80,743 |
+| 3 | 50,004 | 1.9 to 2.1 | 149,757 |
+| 6 | 64,234 | 2.5 to 2.6 | 156,495 |
+
+Three beat one by 1.4 and 1.9 times. Six gave 28% more on `cycle`, by using cores that three left idle. One run on one machine did not seem enough to change the default again.
+
 What the change turned up:
 
 - `tamp demo` read one shard's counts as the cluster's. It now adds them up.
