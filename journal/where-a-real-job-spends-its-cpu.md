@@ -1,44 +1,97 @@
 # Where a real job spends its CPU
 
-**Problem.** `burst` should reach 85% of `store_jobs_per_s`. It reached 36%: 696 of 1,940 and 681 of 1,882 jobs/s. It now reaches 49 to 59%: 1,032 of 2,114 and
-953 of 1,617. That is a miss. All runs had 8,000 to 12,000 jobs, on 16 cores that others were using too, and they did not alternate. CPU per job is steadier than the rates.
+**Problem.** `burst` should reach 85% of `store_jobs_per_s`. It reached 36% at first, and about 48% once workers collected garbage less often.
+It now reaches **64 to 68%**. That is a miss.
 
-| ms of CPU a job (the run at 1,032) | Store | Its clients | Coordinators | Lab |
-| --- | --- | --- | --- | --- |
-| The store alone | 3.7 | 2.1, in one process | | |
-| `burst` | 5.1 | 6.5, in 60 processes; 8.1 to 8.3 at first | 1.9, with 1,000 listings a second | 0.4 |
+These are jobs/s of the store's own, from `taskset -c 0-15 tamp-lab bench burst --jobs 10000`, alternating, on a 32-core AMD EPYC virtual machine that ran nothing else.
 
-**What limits it.** The store shares its cores with everything else, so the ratio compares two sums of CPU. 85% allows 6.8 ms a job, and the store takes 5.1 of them.
-The probe's own requests, with no merge and no coordinator, cost 4.3 ms from 60 processes against 1.7 from one, and reached 80% of the one's rate. A process that does 17 jobs a
-second goes to sleep between its events: scheduling is a quarter of a worker's profile, and reading, merging and writing rows about a fifth.
+| | First pair | Second | Third |
+| --- | --- | --- | --- |
+| Before, 91cf83b | 943 of 2,053 | 1,110 of 2,322 | 1,168 of 2,329 |
+| After, 4285650 | 1,403 of 2,098 | 1,570 of 2,304 | 1,603 of 2,407 |
+| Commit p99 in ms, before and after | 109, 140 | 72, 83 | 70, 53 |
 
-With the store on 3 cores of its own and the rest on the other 13, `burst` reached **84%**: 455 of 540 jobs/s, in one run of 5,000 jobs.
+One run of the full 40,000 jobs did 1,423 of 2,233.
 
-**Is the store's figure the store's?** It is a lower bound. The probe makes the same eleven requests, but its client takes over a third of the CPU, and the held leases are renewed meanwhile.
-It gets a job's inputs in turn, on 600 connections, where workers open up to 6,000.
+## What limits it
 
-The probe also deleted its objects just before the clock started. On ext4 without a journal, making a file steps over each inode that was freed lately, and
-that was 14% of the store's CPU in a short run. The lab now deletes them afterwards. The run at 1,032 has that change, and the one at 953 does not.
+The store shares its cores with everything else, so the ratio compares two sums of CPU. These are ms of CPU a job, from single runs on a shared machine that was about 1.4 times as fast:
+
+| | Store | Its clients | Coordinators | Lab | Idle | All 16 cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| The store alone | 2.47 | 1.27, in one process | 0.27, renewing leases | | 0.62 | 4.80 |
+| `burst` before | 3.32 | 4.48, in 60 | 1.22 | 0.22 | 1.08 | 10.64 |
+| `burst` now | 2.57 | 2.76, in 60 | 0.76 | 0.13 | 0.69 | 6.84 |
+
+85% allows 0.85 ms a job more than the probe uses. The merge takes 0.7 ms, a quarter of a worker, and the coordinators and the lab's readers 0.6 more than during the probe.
+So **workers whose requests cost no more than the probe's would reach 79%**. A faster client or store lowers that, since the probe gets the gain too.
+The other 0.8 ms is the price of 60 processes, such as their monitor threads (8% of a worker), page faults (6%) and scheduling (5%).
+With the store on 3 cores of its own and the rest on the other 13, the older code reached 84%: 455 of 540 jobs/s, in one run of 5,000 jobs.
+
+**What is counted.** A job makes the probe's eleven requests and no more. The timed part also has each ingest's commit, 1,000 listings a second, new connections and the tail of the drain.
+It has no uploads and no deletes. Two things fall on both sides:
+
+- The leases of ingests that have not committed are renewed. That is about 6% of the CPU during the probe, and flatters the ratio.
+- After 30 s each shard sweeps the store for orphans. In 3 s of a run of 40,000 jobs that was 8.5% of the store's CPU, mostly because versitygw reads a whole folder for each page.
+
+The probe deletes its objects only afterwards. On ext4 without a journal, making a file steps over each inode that was freed lately, which had been 14% of the store's CPU.
 
 ## What we tried
 
-A throwaway driver ran the real merger against `tamp store`: 60 processes of 10 slots, and no coordinator. Workers' ms of CPU a job, at load averages of about 70 and 250:
+Two runs of each, of 8,000 jobs, on the quiet machine. The first run of all met a cold machine.
 
-| | 70 | 250 | Kept |
+| Workers | Jobs/s | Of the store's | Workers' ms a job | Kept |
+| --- | --- | --- | --- | --- |
+| As before | 955 / 1,260 | 46 / 53% | 7.9 / 5.9 | |
+| Linux's `SCHED_BATCH` | 1,278 / 1,260 | 57 / 52% | 5.6 / 5.7 | No |
+| `SCHED_BATCH` and nice 10 | 1,450 / 1,313 | 60 / 55% | 4.7 / 5.2 | No |
+| `GOMAXPROCS=1` | 1,304 / 1,472 | 56 / 64% | 4.6 / 4.3 | Yes, while the load allows |
+| `GOMAXPROCS=1` and `SCHED_BATCH`, as in all below | 1,521 / 1,395 | 64 / 57% | 4.1 / 4.5 | |
+| And nice 10 | 1,620 / 1,416 | 66 / 60% | 3.7 / 4.1 | No: commit p99 was 172 and 222 ms |
+| And GETs by fasthttp in place of minio-go | 1,478 / 1,331 | 52 / 53% | 3.7 / 4.2 | No: only the probe got faster, and it cannot cancel a request |
+| And `GOMAXPROCS=2` in coordinators, `SCHED_BATCH` in the store | 1,519 / 1,402 | 63 / 59% | 4.1 / 4.3 | No |
+| **And inputs opened in turn** | 1,851 / 1,783 | 74 / 72% | 3.5 / 3.6 | Yes, from a close store |
+
+Neither winner is safe as a constant, so each follows a measurement:
+
+- **Ten large merges need ten cores.** `internal/procs` looks at a worker's CPU every 100 ms. It gives back all cores at once, and takes them away after a calm second.
+  It keeps one for each 16 slots, since a heartbeat may wait behind every merge of a processor.
+- **Ten requests in turn to a remote store take 300 ms.** A merger remembers the shortest time in which it ever got an input, and opens one more at once for each 2 ms of it.
+  A mean would not do, since a busy local store looks remote. The shortest was 0.17 to 0.3 ms in each of 60 workers, flat out.
+
+What we kept is about five points under the best row. That row had `SCHED_BATCH` too, and ran on another machine of the same kind; we did not separate the causes.
+
+Earlier, a throwaway driver ran the merger with no coordinator, at a load average of 70. Letting **the heap grow by 32 MiB at least** took a worker from 5.9 to 5.1 ms a job, and stayed.
+A limit of 16 connections gave 5.7, and an HTTP client that works on the caller's goroutine 4.7.
+
+**Wrong guesses.**
+
+- We had dropped opening in turn as no gain, and alone it is none: 1,571 and 1,631 jobs/s against 1,762 and 1,676. With processors to spare, each of ten answers wakes threads of its own.
+- `SCHED_BATCH` once took a worker from 4.65 to 3.0 ms on the shared machine. The quiet one did not bear that out.
+- Signing is 9% of a worker, opening sstables 7% and collecting garbage 1%. None is worth code of our own.
+- The coordinators are not what is waited for: jobs queue for seconds while commits take tens of milliseconds.
+
+## Deleting and snapshots
+
+Commit p99 should stay within twice the plain run's. These ran on the quiet machine at `--rate 500`, with 10,000 jobs unless stated, and all held that rate.
+
+| | Commit p99, ms | Garbage left | |
 | --- | --- | --- | --- |
-| Go's defaults | 5.9 | | |
-| **The heap grows by 32 MiB at least** | 5.1 | 7.4 / 7.2 | Yes. Collecting fell from 20% of a worker's profile to about 4%. Large heaps follow the coordinator's rule. |
-| And inputs opened in turn | 5.5 | | No gain |
-| And at most 16 connections | 5.7 | | No gain |
-| And an HTTP client that works on the caller's goroutine | 4.7 | | No |
-| And both that client and inputs in turn | 4.3 | 6.5 / 6.3 | No: a tenth of a worker does not buy our own pooling, proxies and TLS, and the probe gained more (1.67 to 1.35) |
-| And `GOMAXPROCS=2` | 4.2 | 6.6 / 6.7 | No |
-| And `GOMAXPROCS=1` | | 4.9 / 5.5 | No: ten slots of large merges need ten cores. The manual says to run one worker on a machine. |
+| Plain | 5.2 / 6.1 | 100,000 | |
+| `--snapshot-bytes 1000000`: 14 snapshots on the busiest node | 5.7 / 5.4 | 100,000 | Met |
+| `--delete-delay 5s` | 35.8 / 11.5 | 52,790 / 41,020 | **Missed**: 6.8 and 1.9 times |
+| The same, 40,000 jobs | 12.5 | 39,870 | The store was exact 10 s after the last job |
+| The same, 10,000 jobs at 91cf83b | 31.9 | 52,760 | |
 
-**Wrong guesses.** Signing is 4 to 6% of a worker. The coordinators are not what is waited for: jobs queue for seconds while commits take tens of milliseconds.
+The store and the three logs share one ext4 disk, mounted with `discard` and without a journal. There an unlink waits for the disk, and a log's sync queues behind it.
+A loop of `fdatasync` beside threads that unlink, twice:
 
-## With a 5 s delete delay
+| Threads | 0 | 1 | 2 | 3 | 6 | 12 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unlinks a second | | 3,200 | 5,700 | 6,500 to 6,700 | 7,900 to 8,300 | 9,200 to 11,700 |
+| Sync p99, ms | 0.4 / 0.5 | 0.7 / 0.6 | 0.7 / 0.6 | 0.9 / 1.0 | 1.3 / 4.0 | 2.0 / 5.1 |
 
-At 500 jobs/s, garbage stayed at 32,000 to 37,000 files for 16 s, of which 25,000 are the delay's own. It rose to 52,000 in the last 4 s, when commit p99, which had been 6 to 24 ms, was 352 ms.
-Other work on the machine may explain that, and so may the freed inodes; we did not find out. The store was exact 12 s after the last job. The store used 7.6 ms of CPU a job.
-In a pair of runs of 5,000 jobs, one after the other, commit p99 was 34.6 ms without deleting and 38.9 ms with it, and 35,690 files were left at the end.
+500 jobs/s need 5,000 unlinks a second, which is over half of what this disk can do. The collector used to split even a small round into four requests, twelve over three shards.
+It now sends whole pages, and so has one request in flight until it falls behind. In the run with 35.8 ms it did fall behind. With one run of the older code, we have not shown a gain from end to end.
+
+**Slow exits** had the same cause: the lab removed its store's files one at a time, which took 32 s after 8,000 jobs. It now removes 64 at once.
