@@ -31,6 +31,16 @@ no healthy lease lost and no violation. Only 119 reassignments fell in a calm th
 **We did not reach 500 jobs/s.** With 500 offered, runs on 16 cores acknowledged 380 (seed 2, 40 s), 298 (seed 21) and, with 4 inputs, 419 (seed 22), with no violation.
 The cluster or the store is down for part of each run, and the load took 13 of the cores, which leaves little to catch up with. On the busy cores, seed 2 reached 42.
 
+**Where the rest went.** Later runs read 394 to 481. We counted one history's ingests and jobs in steps of 2 s. Between faults both ran at 500 a second, and the writers did catch up
+after each, so neither they nor the cluster had a limit near 500. Three things made the average low:
+
+- Faults stop all work for a fifth to a third of a run: a majority is down, or the store. Catching up then needs about 750 jobs/s. The store and the cores gave ingests 600 to 1,100, and **600 slots gave jobs about 820**, so jobs fell up to 2,400 further behind. There are now 900 slots.
+- **The writers were stopped with steps overdue**, so an outage near the end made the load smaller. They now commit every step that was due, or the run fails.
+- The average ends at a fixed time, and leaves out what is running or waiting then. It cannot reach the rate. We kept it, and added when the last of the offered jobs was acknowledged.
+
+Four runs of 60 s on 16 shared cores then acknowledged all 30,000 offered jobs 5.5 and 6.2 s after the end with 600 slots, and 9.3 and 6.4 s after it with 900. The 9.3 shared its cores and a slow disk with other work.
+With 900, jobs kept within about 1,100 of the ingests, which are now the limit. So more slots did not shorten the catch-up.
+
 **One false alarm.** Our rule that a running worker loses no lease fired on seeds 4 and 2. The worker had polled, was paused, and read grants that had expired in its socket.
 The rule timed the lease from that read. It now starts at the poll, or a second before the read if that is later.
 

@@ -73,7 +73,12 @@ With `--worker-processes 6` the kernel gives the workers their share, a coordina
 
 Other work shared those cores, unevenly, and the second row ran beside other builds. Two more runs of the third row stalled for 19 and 21 s. Cutting entries by time, not size, would shorten the rounds too. We did not build it, since receiving a flood of resent commands took as long as any entry.
 
-FINAL
+Before and after all four, three runs at once on the same 2 cores:
+
+| `stall_ms` | Before (`ef66c3e`) | After |
+| --- | --- | --- |
+| Workers in 6 processes | 8,587 / 15,450 / 23,016 | 1,596 / 2,500 / 2,505 |
+| All clients in the lab's process | 9,540; two runs ended at a late ingest | 5,559 / 5,793 / 7,045 |
 
 **What is left.** With all clients in one starved process, the stall is that process's own queue. On a starved leader, a hot table's results wait behind other tables' ingests, for up to 9 s, though the table keeps getting verdicts.
 The Python client's moves were not changed.

@@ -50,13 +50,21 @@ Replies that wait save 0.6 more, but delay a lagging follower's catch-up, and on
 drops to one processor when idle: a starved node uses as little CPU as an idle one, and raising the number waits for a collection to end.
 gRPC's bandwidth probes were already off.
 
+What a wake-up costs this virtual machine varies from minute to minute. Later pairs read 5.4 to 6.4% against 7.9 to 8.5%, and runs alone read 5.3 to 7.4%. **So the ratio holds, but 5% is not met reliably.**
+
 ## 20,000 polls
 
-They left the median start as it was, but the worst went from 7 ms to 43 to 60. We suspected the door's sweep over all polls. But every poll waited exactly 10 s, so all
-20,000 were answered and made again at once, and a job that came then waited behind them. Each worker now draws its wait from 10 to 15 s. One wait for each slot
-would spread them further, but would cost a message for each poll in place of one for each worker.
+They left the median start as it was, but the worst went from 7 ms to 43 to 60. We suspected the door's sweep over all polls, and then that all 20,000 ended and were
+made again at the same moment. **Both guesses were wrong.** Printing the late jobs showed the first and the last: the lab started two writers for each slot, and 40,000 goroutines
+began with the first job and ended with the last. `idle` now has 64 writers.
 
-POLLS
+| 500 jobs, 50 ms apart, side by side | Worst start, ms |
+| --- | --- |
+| 600 polls | 8.2 / 6.0 / 9.0 |
+| 20,000, all with the same wait | 8.1 / 5.9 / 13.0 |
+| 20,000, each worker with a wait of its own | 5.7 / 5.9 / 6.6 |
+
+We had built the last row before we knew, and kept it: it is one line. The difference is within the noise.
 
 ## Stalls that were the machine's
 
