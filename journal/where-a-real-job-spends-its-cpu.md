@@ -11,7 +11,7 @@ These are jobs/s of the store's own, from `taskset -c 0-15 tamp-lab bench burst 
 | After, 4285650 | 1,403 of 2,098 | 1,570 of 2,304 | 1,603 of 2,407 |
 | Commit p99 in ms, before and after | 109, 140 | 72, 83 | 70, 53 |
 
-One run of the full 40,000 jobs did 1,423 of 2,233.
+One run of the full 40,000 jobs did 1,423 of 2,233. On a machine shared with other work, three runs reached 70, 62 and 50%.
 
 ## What limits it
 
@@ -84,6 +84,7 @@ Commit p99 should stay within twice the plain run's. These ran on the quiet mach
 | The same, 10,000 jobs at 91cf83b | 31.9 | 52,760 | |
 
 The store and the three logs share one ext4 disk, mounted with `discard` and without a journal. There an unlink waits for the disk, and a log's sync queues behind it.
+With the store's folder in memory and the logs on the disk, one pair of 8,000 jobs on the shared machine gave 7.2 ms plain and 9.5 ms with the delay, or 1.3 times.
 A loop of `fdatasync` beside threads that unlink, twice:
 
 | Threads | 0 | 1 | 2 | 3 | 6 | 12 |
@@ -94,4 +95,4 @@ A loop of `fdatasync` beside threads that unlink, twice:
 500 jobs/s need 5,000 unlinks a second, which is over half of what this disk can do. The collector used to split even a small round into four requests, twelve over three shards.
 It now sends whole pages, and so has one request in flight until it falls behind. In the run with 35.8 ms it did fall behind. With one run of the older code, we have not shown a gain from end to end.
 
-**Slow exits** had the same cause: the lab removed its store's files one at a time, which took 32 s after 8,000 jobs. It now removes 64 at once.
+**Slow exits** had the same cause: the lab removed its store's files one at a time, which took 32 s after 8,000 jobs. It now removes 64 at once, which took 10 s. The disk allows no more than about 10,000 a second.
