@@ -109,7 +109,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 		c.closeLease(l, lateVerdict)
 	}
 	t.runs.pages.Scan(func(p page) bool {
-		c.discard(t, p.data, Place{}, origin{})
+		c.discard(t, c.leaving(p.data), Place{}, origin{})
 		return true
 	})
 	c.raiseVersion(t)

@@ -73,9 +73,10 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
-	unheard        bool   // Nobody reads the outcomes of the entry being applied.
-	runs, newRuns  []Run  // Scratch.
-	buf            []byte // Scratch.
+	unheard        bool        // Nobody reads the outcomes of the entry being applied.
+	runs, newRuns  []Run       // Scratch.
+	buf            []byte      // Scratch.
+	leavingRuns    leavingRuns // Scratch.
 }
 
 type gauges struct {

@@ -98,14 +98,14 @@ func dropped(d *tampv1.Drops) bool {
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.GetRuns()
 	prefetch(j.inputs[:min(len(j.inputs), maxPageBytes)])
-	in, out := sumRuns(j.inputs), sumRuns(packed)
+	in, out := c.leaving(j.inputs), sumRuns(packed)
 	switch {
 	case out.runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.runs)
 	case req.GetProducer() != "" || req.GetReplaces() != "":
 		return invalid("only an ingest has a producer, or a path to replace")
 	}
-	if fault := checkConservation(j, &in, &out, req.GetDrops()); fault != nil {
+	if fault := checkConservation(j, &in.contents, &out, req.GetDrops()); fault != nil {
 		return fault
 	}
 
@@ -114,7 +114,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 		c.verdicts.supersede(counter)
 	}
 	output := j.spans[0].first()
-	c.discard(t, j.inputs, output, from)
+	c.discard(t, in, output, from)
 	c.buf = c.buf[:0]
 	for run := range eachRun(packed) {
 		if out.files > 0 {
@@ -139,13 +139,17 @@ type contents struct {
 	minKey, maxKey string
 }
 
-func sumRuns(packed string) contents {
+func sumRuns(packed string) contents { return sumAndName(packed, nil) }
+
+// sumAndName also appends each file's origin and name to names, unless that is nil.
+func sumAndName(packed string, names *[]byte) contents {
 	sum := contents{allDigests: true}
+	var f file
 	for run := range eachRun(packed) {
 		sum.runs++
 		sum.bytes += run.Bytes
-		for f := range run.files() {
-			if sum.files == 0 || f.minKey < sum.minKey {
+		for r, _ := run.build(); r.more(); {
+			if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
 				sum.minKey = f.minKey
 			}
 			sum.maxKey = max(sum.maxKey, f.maxKey)
@@ -153,6 +157,9 @@ func sumRuns(packed string) contents {
 			sum.rows += f.rows
 			sum.digest += f.digest
 			sum.allDigests = sum.allDigests && f.hasDigest
+			if names != nil {
+				*names = appendString(appendOrigin(*names, run.origin()), f.name)
+			}
 		}
 	}
 	return sum

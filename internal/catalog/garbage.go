@@ -146,25 +146,37 @@ func (c *Catalog) indexGarbage(t *Table) {
 	}
 }
 
-// discard makes garbage of packed runs. If a job replaced them, from is its token, and output its run's place.
-func (c *Catalog) discard(t *Table, packed string, output Place, from origin) {
-	if packed = c.keepForBackups(t, packed, output, from); packed != "" {
-		c.addGarbage(t, packed, output, from)
+// leavingRuns are packed runs on their way out of a table, with all that their removal needs from one reading.
+type leavingRuns struct {
+	contents
+	packed string
+	names  []byte // As a garbage record has them.
+}
+
+// leaving's result lasts until it is next called.
+func (c *Catalog) leaving(packed string) *leavingRuns {
+	l := &c.leavingRuns
+	l.packed, l.names = packed, l.names[:0]
+	l.contents = sumAndName(packed, &l.names)
+	return l
+}
+
+// discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.
+func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin) {
+	if rest := c.keepForBackups(t, runs.packed, output, from); len(rest) < len(runs.packed) {
+		runs = &leavingRuns{packed: rest}
+		runs.contents = sumAndName(rest, &runs.names)
+	}
+	if runs.packed != "" {
+		c.addGarbage(t, runs, output, from)
 	}
 }
 
-func (c *Catalog) addGarbage(t *Table, packed string, output Place, from origin) {
+func (c *Catalog) addGarbage(t *Table, runs *leavingRuns, output Place, from origin) {
 	c.touch(t)
-	b := c.beginGarbage(output, from)
-	for run := range eachRun(packed) {
-		runOrigin := run.origin()
-		for f := range run.files() {
-			b = appendString(appendOrigin(b, runOrigin), f.name)
-			t.garbage.files++
-			c.gauges.garbage++
-		}
-	}
-	c.endGarbage(t, b)
+	t.garbage.files += runs.files
+	c.gauges.garbage += int64(runs.files)
+	c.endGarbage(t, append(c.beginGarbage(output, from), runs.names...))
 }
 
 // A reader may list removed files until this entry is applied, which can be after its time.

@@ -174,7 +174,7 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 			continue
 		}
 		output, from, packed := k.parse()
-		c.addGarbage(t, packed, output, from)
+		c.addGarbage(t, c.leaving(packed), output, from)
 		files += int(k.count())
 	}
 	if done = i == len(t.kept); files > 0 {

@@ -78,7 +78,6 @@ type drop struct {
 	packed []byte
 	first  Place
 	span   Span // Of the last cell's runs in packed.
-	size   size
 	pairs  int64
 	// Whether the last run was mergeable. It outlasts a step, as span.Cell does.
 	mergeable bool
@@ -96,7 +95,6 @@ func (d *drop) add(run *Run) {
 		d.recordSpan()
 		d.span = run.Span()
 	}
-	d.size.add(run)
 	d.span.Last, d.mergeable, d.packed = run.Position, mergeable, append(d.packed, run.record...)
 }
 
@@ -112,12 +110,13 @@ func (d *drop) flush() {
 	}
 	t := d.table
 	d.recordSpan()
-	d.discard(t, string(d.packed), Place{}, origin{})
+	runs := d.leaving(string(d.packed))
+	d.discard(t, runs, Place{}, origin{})
 	// Only the two ends matter to replace. They are read again because the last step changed their pages.
 	ends := append(t.runs.around(d.first.Span(), 0, nil), t.runs.around(d.span.last().Span(), 0, nil)...)
 	t.runs.replace(d.first.Span(), ends, "")
-	d.setSize(t, t.size.minus(d.size), t.pairs-d.pairs)
-	d.packed, d.size, d.pairs = d.packed[:0], size{}, 0
+	d.setSize(t, t.size.minus(runs.size), t.pairs-d.pairs)
+	d.packed, d.pairs = d.packed[:0], 0
 }
 
 func (s size) minus(less size) size {
@@ -152,7 +151,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	}
 	from := run.origin()
 	prefixLen := len(t.path(from, ""))
-	c.discard(t, string(appendRun(nil, run.Place, from, files[i:i+1], prefixLen)), Place{}, origin{})
+	c.discard(t, c.leaving(string(appendRun(nil, run.Place, from, files[i:i+1], prefixLen))), Place{}, origin{})
 	var rest []byte
 	if files = slices.Delete(files, i, i+1); len(files) > 0 {
 		_, build := run.build()
@@ -223,13 +222,13 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 		return invalid("%q is in no quarantined run of this table", req.GetReplaces())
 	}
 	j := t.jobList[i]
-	in := sumRuns(j.inputs)
-	if fault := checkConservation(j, &in, &out, nil); fault != nil {
+	in := c.leaving(j.inputs)
+	if fault := checkConservation(j, &in.contents, &out, nil); fault != nil {
 		return fault
 	}
 	c.cancel(j)
 	at := j.spans[0].first()
-	c.discard(t, j.inputs, at, from)
+	c.discard(t, in, at, from)
 	for run := range eachRun(req.GetRuns()) {
 		c.replaceRuns(t, j.spans[0], in.size, appendPlaced(nil, run, at, from, noBuild))
 	}
