@@ -199,7 +199,7 @@ func (d *Dispatcher) Waited() time.Duration { return d.waited }
 
 // turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
 // cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
-func turnLength(batch int) int { return min(1+batch/8, 32) }
+func turnLength(batch int) int { return min(1+batch/3, 32) }
 
 func (t *table) take(c choice, g *wire.Grant) {
 	g.Partition, g.Window, g.Positions = c.hint.Partition, c.hint.Window, make([]uint64, len(c.inputs))
