@@ -46,11 +46,24 @@ Each row is the busiest coordinator's share of a core, beside the unchanged buil
 | Direct calls, that ticker off, and replies wait | 4.1 / 4.1 / 3.9 | 7.1 / 6.8 / 6.6 |
 
 Only the direct calls were kept: they save three tenths, and move no timer. Sleeping through ticks was our favourite, and saved 0.2 points for a second kind of tick.
-Replies that wait save 0.6 more, but delay a lagging follower's catch-up, and one connection would put heartbeats behind reports. We did not build a governor that
-drops to one processor when idle: a starved node uses as little CPU as an idle one, and raising the number waits for a collection to end.
+Replies that wait save 0.6 more, but delay a lagging follower's catch-up, and one connection would put heartbeats behind reports.
 gRPC's bandwidth probes were already off.
 
-What a wake-up costs this virtual machine varies from minute to minute. Later pairs read 5.4 to 6.4% against 7.9 to 8.5%, and runs alone read 5.3 to 7.4%. **So the ratio holds, but 5% is not met reliably.**
+What a wake-up costs this virtual machine varies from minute to minute. Later pairs read 5.4 to 6.4% against 7.9 to 8.5%, and runs alone read 5.3 to 7.4%. So the ratio held, but 5% was not met reliably.
+
+## Fewer processors while idle
+
+We first refused this: a starved node uses as little CPU as an idle one, and raising `GOMAXPROCS` waits for a collection to end. Once workers had such a
+governor it was one line to try. Two rounds on a quiet machine:
+
+| Least processors | Idle, % of a core | `hot_ms` | `cycle --rate 500`, commit p99 in ms |
+| --- | --- | --- | --- |
+| No governor | 6.1 / 5.3 | 138 / 119 | 21.8 (the host was busy) / 3.0 |
+| 1 | 3.4 / 3.5 | 133 / 172 | 3.5 / 2.9 |
+| **2** | 3.5 / 4.1 | 111 / 125 | 2.8 / 3.0 |
+
+Those runs used the worker's rule, which gives all cores back at 60% busy. The kept one does so at 10%, which is a fifth of a core, so that a starved node is not
+taken for an idle one. The price is that a burst after a calm second has two cores for its first 0.1 s, or until a collection ends.
 
 ## 20,000 polls
 

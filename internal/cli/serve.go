@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/procs"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/store"
 )
@@ -50,6 +51,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 		}
 	}
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
+	defer procs.FitCoordinator()()
 	return server.Run(ctx, server.Config{
 		Listen:   c.Listen,
 		Secrets:  secrets,

@@ -73,8 +73,8 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return usageError{err}
 	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
-	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before Fit changes it.
-	defer procs.Fit(slots)()
+	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before FitWorker changes it.
+	defer procs.FitWorker(slots)()
 	logger := c.logger(out)
 	cl, nodes, err := c.dial(logger)
 	if err != nil {

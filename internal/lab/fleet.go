@@ -162,7 +162,7 @@ func runWorkerProcess(encoded string, in io.Reader, out io.Writer) error {
 	if err := json.Unmarshal([]byte(encoded), &spec); err != nil {
 		return err
 	}
-	defer procs.Fit(spec.Slots)() // This too.
+	defer procs.FitWorker(spec.Slots)() // This too.
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	// The lab always reads, so a write waits for no more than a moment. If the lab is gone, in ends too.

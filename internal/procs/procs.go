@@ -14,23 +14,27 @@ import (
 )
 
 const (
-	// A process that keeps more than this share of its processors busy for one look gets them all back.
-	crowded = 0.6
-	look    = 100 * time.Millisecond
-	// After so many looks with room to spare, it keeps enough to be this busy.
+	look = 100 * time.Millisecond
+	// After so many looks with room to spare, a process keeps enough processors to be two thirds as busy as crowded.
 	calmLooks = 10
-	easy      = 0.4
 	// Tasks that compute take turns of 10 ms, and a heartbeat may wait behind all those of one processor.
 	tasksPerProcessor = 16
 )
 
-// Fit steers GOMAXPROCS until stop is called, for a process that runs up to this many long tasks at
+// FitWorker steers GOMAXPROCS until stop is called, for a process that runs up to this many long tasks at
 // once. It never goes above Go's own choice, and does nothing if GOMAXPROCS is set.
-func Fit(tasks int) (stop func()) {
+func FitWorker(tasks int) (stop func()) {
+	return fit(governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor), crowded: 0.6})
+}
+
+// FitCoordinator is FitWorker for a process that gives up processors only when it is nearly idle. On a
+// starved machine it would otherwise take the little CPU that it gets for all that it needs.
+func FitCoordinator() (stop func()) { return fit(governor{least: 2, crowded: 0.1}) }
+
+func fit(g governor) (stop func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
 	}
-	g := governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor)}
 	stopped := make(chan struct{})
 	var steering sync.WaitGroup
 	steering.Go(func() {
@@ -63,6 +67,8 @@ const all = math.MaxInt
 
 type governor struct {
 	least int
+	// A process that keeps more than this share of its processors busy for one look gets them all back.
+	crowded float64
 	// The looks since the last decision, and the sum of the cores that were busy in them.
 	looks int
 	busy  float64
@@ -71,8 +77,8 @@ type governor struct {
 // next returns how many processors to have, given those that there were and the cores that were busy.
 func (g *governor) next(have int, busy float64) int {
 	g.looks, g.busy = g.looks+1, g.busy+busy
-	want := max(g.least, int(math.Ceil(g.busy/calmLooks/easy)))
-	if busy > crowded*float64(have) {
+	want := max(g.least, int(math.Ceil(1.5*g.busy/calmLooks/g.crowded)))
+	if busy > g.crowded*float64(have) {
 		want = all
 	} else if g.looks < calmLooks {
 		return have

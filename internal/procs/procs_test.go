@@ -8,7 +8,7 @@ import (
 
 func TestProcessorsComeBackAtOnceAndGoSlowly(t *testing.T) {
 	const cores = 16
-	g, have := governor{least: 2}, cores
+	g, have := governor{least: 2, crowded: 0.6}, cores
 	for i, step := range []struct {
 		demand      float64
 		looks, want int
@@ -44,7 +44,7 @@ func TestFitKeepsProcessorsForItsTasksAndYieldsToTheEnvironment(t *testing.T) {
 	}{{"", 16, 1}, {"", 17, min(2, before)}, {"", 1 << 20, before}, {"7", 1, before}} {
 		t.Setenv("GOMAXPROCS", c.variable)
 		synctest.Test(t, func(t *testing.T) {
-			stop := Fit(c.tasks)
+			stop := FitWorker(c.tasks)
 			synctest.Wait()
 			during := runtime.GOMAXPROCS(0)
 			stop()
