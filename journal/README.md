@@ -14,6 +14,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Merge policy](merge-policy.md) | Which runs are merged together? |
 | [The baseline](baseline.md) | What did the first whole system measure? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
+| [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
 | [More nodes, on one machine](more-nodes-on-one-machine.md) | What does a job cost when every door talks to nine shards? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |

@@ -45,12 +45,12 @@ work from 22 to 11 µs in `BenchmarkJob`, side by side.
   synced new files, and each such sync also writes the file's size.
 - **That the machine we worked on could time anything.** Under a load average of 200, formatting a number appeared to take 260 ns.
 
-## What limits it now
+## What limited it then
 
 Nothing is saturated: about 11 of the 16 cores are busy. With 600 slots in a closed loop, the rate is 600 divided by a job's round trip of 7 ms,
 which is two entry periods and six network hops. The profile is flat: the apply, three times over, is a third of the coordinators' CPU, and
 system calls, allocation and the scheduler are most of the rest. On 2 cores the same job costs the coordinators 54 to 66 µs, against 110 on 16,
-so about half of the cost is waking and moving between cores.
+so about half of the cost is waking and moving between cores. [The next steps](where-a-round-trip-goes.md) started from there.
 
 ## A gain that blinded a test
 
