@@ -7,13 +7,14 @@ package batcher
 import "slices"
 
 // Apart, added to a table's number, names a second queue of that table, with a share of its own. Such queues
-// take turns only among themselves, and together get half of an entry, however many others are waiting.
+// take turns only among themselves, and together get half of the log, however many or large the others' items are.
 const Apart = 1 << 63
 
 // A Batcher queues items by table. The zero Batcher is empty.
 type Batcher[T any] struct {
 	queues map[uint64]*queue[T]
 	turns  [2][]*queue[T] // The queues that have items, next first: the plain ones, and those apart.
+	ahead  int            // How much more the plain ones have had, in bytes, since both kinds began to wait.
 	spare  []*queue[T]
 	size   Size
 	cuts   int // Those that took something.
@@ -96,11 +97,14 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	other := func(q *queue[T]) bool { return q.table&^Apart != b.last }
 	alone := b.cuts-b.lastSince > aloneAfterCuts && !slices.ContainsFunc(b.turns[0], other) && !slices.ContainsFunc(b.turns[1], other)
 	var taken Size
-	var items [2]int // Of each kind.
 	for len(b.turns[0])+len(b.turns[1]) > 0 && !taken.Reaches(limit) {
-		kind := 0
-		if len(b.turns[0]) == 0 || (len(b.turns[1]) > 0 && items[1] < items[0]) {
-			kind = 1
+		if len(b.turns[0]) == 0 || len(b.turns[1]) == 0 {
+			b.ahead = 0
+		}
+		// One turn can fill an entry, so the balance outlasts it.
+		kind, sign := 0, 1
+		if len(b.turns[0]) == 0 || (len(b.turns[1]) > 0 && b.ahead > 0) {
+			kind, sign = 1, -1
 		}
 		q := b.turns[kind][0]
 		b.turns[kind] = b.turns[kind][1:]
@@ -108,7 +112,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			first := q.items[q.next]
 			q.items[q.next] = sized[T]{}
 			batch = append(batch, first.item)
-			items[kind]++
+			b.ahead += sign * max(first.bytes, limit.Bytes/limit.Items)
 			taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
 			b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
 		}

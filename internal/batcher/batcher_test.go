@@ -101,3 +101,22 @@ func TestAQueueApartDoesNotWaitForALapOfTheOthers(t *testing.T) {
 		t.Errorf("%d of an entry's 512 items are from the queue apart, want half", apart)
 	}
 }
+
+func TestLargeItemsOfOneKindDoNotShutTheOtherOut(t *testing.T) {
+	limit := Size{Items: 2048, Bytes: 1 << 20}
+	for _, large := range []uint64{0, Apart} {
+		for _, bytes := range []int{limit.Bytes / turnItems, limit.Bytes / 4, 2 * limit.Bytes} {
+			var b Batcher[uint64]
+			for range 1000 {
+				b.Add(1|large, large, bytes)
+			}
+			for range 20 {
+				small := large ^ Apart
+				b.Add(2|small, small, 100)
+				if !slices.Contains(b.Cut(b.Cut(nil, limit), limit), small) {
+					t.Fatalf("an item waited for over two entries behind those of %d bytes in queue %#x", bytes, 1|large)
+				}
+			}
+		}
+	}
+}
