@@ -46,7 +46,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 		}
 		// A replayed step is a duplicate, even if its windows have expired since.
 		if reason := t.expired(run.Window); reason != "" && (producer == "" || req.GetSequence() > t.Sequence(producer)) {
-			return invalid("%s", reason)
+			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
 	if dropped(req.GetDrops()) {
@@ -58,10 +58,15 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 			c.closeLease(l, duplicateVerdict)
 			return duplicateVerdict.outcome()
 		case req.GetSequence() > last+1:
-			return invalid("producer %q is at sequence %d, so %d is next, not %d", producer, last, last+1, req.GetSequence())
+			return c.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", producer, last, last+1, req.GetSequence()))
 		case last == 0 && t.producers.Len() >= maxProducers:
 			return invalid("the table already has %d producers, which is the limit: reuse their names", maxProducers)
 		}
+	}
+	if fault := l.checkRefused(req); fault != nil {
+		return fault
+	}
+	if producer != "" {
 		c.touch(t)
 		t.producers.Set(producer, req.GetSequence())
 	}

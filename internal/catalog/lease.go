@@ -24,6 +24,7 @@ type lease struct {
 	job        *Job
 	claim      ClaimID
 	heapIndex  int
+	refused    []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
 }
 
 // A leaseSet finds the open leases by counter, by claim and by deadline.

@@ -23,6 +23,7 @@ const (
 	shardBits         = 6
 	maxTables         = 1_000_000 // In a shard.
 	maxProducers      = 100_000   // In a table.
+	maxRefusedResults = 64        // Under one ingest lease.
 	maxLabelBytes     = 256
 	maxReasonBytes    = 4096
 	maxOptionsBytes   = 64 << 10

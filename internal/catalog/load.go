@@ -122,7 +122,7 @@ func (c *Catalog) loadLease(r *snapshotReader) error {
 	l := &lease{
 		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables[saved.GetTable()], owner: saved.GetOwner(),
 		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
-		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(),
+		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
 		job: c.waiting[saved.GetJob()], claim: ClaimID{saved.GetSession(), saved.GetCall()},
 	}
 	if l.table == nil || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.byCounter[l.counter] != nil {

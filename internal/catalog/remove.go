@@ -219,11 +219,14 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 	}
 	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.GetReplaces()) != 0 })
 	if i < 0 {
-		return invalid("%q is in no quarantined run of this table", req.GetReplaces())
+		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.GetReplaces()))
 	}
 	j := t.jobList[i]
 	in := c.leaving(j.inputs)
 	if fault := checkConservation(j, &in.contents, &out, nil); fault != nil {
+		return c.refuseForGood(l, req, fault)
+	}
+	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
 	c.cancel(j)

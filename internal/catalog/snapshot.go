@@ -58,7 +58,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		saved := &wire.SavedLease{
 			Counter: l.counter, Kind: l.kind, Table: l.table.table, Owner: l.owner,
 			DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
-			Session: l.claim.Session, Call: l.claim.Call,
+			Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
 		}
 		if l.job != nil {
 			saved.Job = l.job.ID

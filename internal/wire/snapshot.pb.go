@@ -938,18 +938,20 @@ func (x *Blame) GetWorker() string {
 }
 
 type SavedLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Kind          LeaseKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=tamp.wire.LeaseKind" json:"kind,omitempty"`
-	Table         uint64                 `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
-	Owner         uint64                 `protobuf:"varint,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	DurationMs    int64                  `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	DeadlineMs    int64                  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	Progress      uint64                 `protobuf:"varint,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	ProgressMs    int64                  `protobuf:"varint,8,opt,name=progress_ms,json=progressMs,proto3" json:"progress_ms,omitempty"`
-	Job           uint64                 `protobuf:"varint,9,opt,name=job,proto3" json:"job,omitempty"`
-	Session       uint64                 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
-	Call          uint64                 `protobuf:"varint,11,opt,name=call,proto3" json:"call,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Counter    uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Kind       LeaseKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=tamp.wire.LeaseKind" json:"kind,omitempty"`
+	Table      uint64                 `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
+	Owner      uint64                 `protobuf:"varint,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	DurationMs int64                  `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	DeadlineMs int64                  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Progress   uint64                 `protobuf:"varint,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	ProgressMs int64                  `protobuf:"varint,8,opt,name=progress_ms,json=progressMs,proto3" json:"progress_ms,omitempty"`
+	Job        uint64                 `protobuf:"varint,9,opt,name=job,proto3" json:"job,omitempty"`
+	Session    uint64                 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
+	Call       uint64                 `protobuf:"varint,11,opt,name=call,proto3" json:"call,omitempty"`
+	// Hashes of the results that must stay invalid.
+	Refused       []uint64 `protobuf:"fixed64,12,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1061,13 @@ func (x *SavedLease) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *SavedLease) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 type SavedVerdicts struct {
@@ -1205,7 +1214,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05Blame\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xbb\x02\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xd5\x02\n" +
 	"\n" +
 	"SavedLease\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12(\n" +
@@ -1222,7 +1231,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x03job\x18\t \x01(\x04R\x03job\x12\x18\n" +
 	"\asession\x18\n" +
 	" \x01(\x06R\asession\x12\x12\n" +
-	"\x04call\x18\v \x01(\x04R\x04call\"Z\n" +
+	"\x04call\x18\v \x01(\x04R\x04call\x12\x18\n" +
+	"\arefused\x18\f \x03(\x06R\arefused\"Z\n" +
 	"\rSavedVerdicts\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12\x14\n" +

@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An ingest's result can be invalid for a reason that passes: a cutoff falls, a gap in a sequence fills, a run
+// is quarantined. A delayed copy must not commit then, since its writer has heard "invalid" and may have
+// ingested the rows again. So the lease remembers such results.
+
+// refuseForGood returns the answer to a result that is invalid for such a reason.
+func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
+	if l.checkRefused(req) != nil {
+		return answer
+	}
+	if len(l.refused) >= maxRefusedResults {
+		c.abandon(l, nil)
+		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0,
+			fmt.Sprintf("the lease ended after %d invalid results, and this is another: %s", maxRefusedResults, answer.GetVerdict().GetReason()))
+	}
+	l.refused = append(l.refused, identityOf(req))
+	return answer
+}
+
+// checkRefused comes after every other check, so that a copy hears the first reason while that lasts.
+func (l *lease) checkRefused(req *wire.Result) *wire.Outcome {
+	if len(l.refused) == 0 || !slices.Contains(l.refused, identityOf(req)) {
+		return nil
+	}
+	return invalid("this result was invalid earlier, and stays so under this lease: begin another ingest")
+}
+
+// identityOf is stored, so how it is made must never change.
+func identityOf(req *wire.Result) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %d %d %s%s", req.GetFingerprint(), req.GetSequence(), len(req.GetProducer()), req.GetProducer(), req.GetReplaces()))
+}
