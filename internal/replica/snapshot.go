@@ -164,6 +164,9 @@ func (r *Replica) sendHolds() {
 		hold.Index = r.copying.End().Index
 	case r.snapshots.fetch != nil:
 		hold.Index = r.snapshots.fetch.local.GetIndex()
+	case r.raft == nil && r.census == nil, r.disk.synced < r.log.snapshot.GetIndex():
+		// Storing a large copy can outlast a Hold, and no leader hears of its entries until then.
+		hold.Index = r.log.last().Index
 	default:
 		return
 	}

@@ -29,6 +29,28 @@ func TestAMemberCatchesUpWithOneSnapshotHoweverManyAreSavedMeanwhile(t *testing.
 	}
 }
 
+func TestAMemberThatIsSlowToStoreItsCopyNeedsNoOther(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"intact": func(*node) {},
+		"wiped":  func(n *node) { n.loseDisk(fakeDisk{}) },
+	} {
+		w := running(t, 1, 3)
+		n := fallBehind(w)
+		harm(n)
+		w.entriesAtOnce, w.fetchTime = 10, 2*time.Second
+		n.start()
+		w.run(time.Second)
+		quick := n.syncTime
+		n.syncTime = 15 * time.Second
+		w.run(3 * time.Second)
+		w.require(t, n.writing != nil && n.writing.State.GetSnapshot() != nil, "the "+name+" member is not storing a copy")
+		n.syncTime = quick
+		w.require(t, w.progresses(40*time.Second), "the "+name+" member did not catch up")
+		w.run(10 * time.Second)
+		w.require(t, w.tally.fetches == 1, "the "+name+" member needed more than one snapshot")
+	}
+}
+
 func TestAChangeOfLeaderWastesNoCopiedSnapshot(t *testing.T) {
 	w := running(t, 1, 3)
 	n := fallBehind(w)
