@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/quarrystone/tamp/internal/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -154,6 +155,9 @@ func (config Config) dial(address string) (*node, error) {
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 			MinConnectTimeout: 3 * time.Second,
 		}),
+		// So does TCP's, on a connection to a machine that vanished. gRPC makes Timeout the socket's limit on
+		// unacknowledged bytes. Its pings are not wanted, and a server refuses them more often than every 5 minutes.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: 10 * time.Second}),
 	}, slices.Concat(config.Credential.dialOptions(), config.DialOptions)...)
 	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
