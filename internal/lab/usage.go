@@ -12,7 +12,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const statusTimeout = 10 * time.Second
+const (
+	statusTimeout = 10 * time.Second
+	// returnTimeout is how long after the timed part a node may still be away.
+	returnTimeout = time.Minute
+)
 
 // statuses has each node's, in the order of the addresses. It is nil for a node that did not answer.
 type statuses []*tampv1.NodeStatus
@@ -83,8 +87,12 @@ func (c *cluster) usageDuring(ctx context.Context, work func() error) (u usage, 
 		return u, err
 	}
 	u.seconds, u.labCPU = time.Since(began).Seconds(), ownCPU()-cpu
-	u.after, err = c.statuses(ctx)
-	return u, err
+	// A fault from outside may have left a node down, or its connection broken.
+	for deadline := time.Now().Add(returnTimeout); ; {
+		if u.after, err = c.statuses(ctx); err == nil || time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
+			return u, err
+		}
+	}
 }
 
 func ownCPU() time.Duration {
