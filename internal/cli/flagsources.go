@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,6 +22,9 @@ const variablePrefix = "TAMP_"
 func settable(flag *kong.Flag) bool {
 	return flag.Name != "help" && !flag.Tag.Has("commandLineOnly") && (flag.Group == nil || flag.Group.Key != "Changes")
 }
+
+// Kept, such a comment would become part of a folder's name or a cluster's root. Cut off, it might have been part of one.
+var trailingComment = regexp.MustCompile(`(^|\s)[#;]`)
 
 type sourcedValue struct{ text, source string }
 
@@ -94,6 +98,8 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 		seen[name] = i + 1
 		if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
 			text = text[1 : len(text)-1]
+		} else if trailingComment.MatchString(text) {
+			return fmt.Errorf("%s: the value of %s seems to end in a comment; give the comment its own line, or put the whole value in double quotes", source, name)
 		}
 		if _, set := values[name]; !set {
 			values[name] = sourcedValue{text, source}
