@@ -14,7 +14,7 @@ type nodeCmd struct {
 }
 
 type overrideCmd struct {
-	Address        string        `arg:"" name:"addr" help:"The waiting node."`
+	Address        string        `arg:"" name:"addr" help:"A member that is recovering."`
 	AcceptDataLoss bool          `commandLineOnly:"" help:"Go ahead. Without this, only say what would happen."`
 	Timeout        time.Duration `default:"10s" help:"How long to wait for the node."`
 	accessFlags
@@ -34,7 +34,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	}
 	recovery := overview.Recovery(status)
 	if recovery == "" {
-		return fmt.Errorf("node %s is not recovering, so there is nothing to override; see \"tamp status\"", c.Address)
+		return fmt.Errorf("node %s is not recovering, so there is nothing to override there; name a member that \"tamp status\" shows as recovering", c.Address)
 	}
 	if !c.AcceptDataLoss {
 		return fmt.Errorf("nothing was changed. Node %s %s.\n"+
@@ -45,5 +45,6 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
+	fmt.Fprintln(out.stdout, `Deleting will be paused in every table. Check them with "tamp verify", then: tamp resume --all --deleting`)
 	return nil
 }
