@@ -16,7 +16,7 @@ from write import SCHEMA, events
 QUERY = """
 SELECT source, batch, count(*), count(host), sum(cost), min(time), max(time), sum(len(tags)), sum(request.bytes),
     sum(cost) FILTER (host = 'db'), count(*) FILTER ({region} = 'eu')
-FROM events GROUP BY source, batch
+FROM traffic GROUP BY source, batch
 """
 
 
@@ -61,18 +61,18 @@ def main() -> None:
     listener = threading.Thread(target=listen, daemon=True)
     listener.start()
     with tamp.Client() as client, contextlib.ExitStack() as held:
-        client.create_table("events", SCHEMA, sort_by=["host", "time"], policy={"fan_in": 4})
+        client.create_table("traffic", SCHEMA, sort_by=["host", "time"], policy={"fan_in": 4})
         old, old_last, last = None, {}, dict[str, int]()
         while True:
             final = not listener.is_alive()
             at_least = last | {source: max(n, last.get(source, 0)) for source, n in acknowledged.copy().items()}
-            with client.snapshot("events") as snapshot:
+            with client.snapshot("traffic") as snapshot:
                 last = check(snapshot, at_least)
             print("checked", snapshot.version, sum(last.values()), len(snapshot.files), flush=True)
             if final:
                 break
             if old is None and last:
-                old = held.enter_context(client.snapshot("events"))
+                old = held.enter_context(client.snapshot("traffic"))
                 old_last = check(old, last)
         # Its files were replaced long ago, so only the pin has kept them.
         assert old and not set(old.files) <= set(snapshot.files)

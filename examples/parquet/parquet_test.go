@@ -92,7 +92,7 @@ func run(t *testing.T, store *tampv1.Store) {
 	// The last writers replay everything, and then go on.
 	var batches uint64
 	for _, source := range sources {
-		last, err := r.cluster.Client.Sequence(ctx, "events", source)
+		last, err := r.cluster.Client.Sequence(ctx, "traffic", source)
 		r.must(err)
 		before := r.duplicates.Load()
 		r.must(r.start(r.python("write.py", source, fmt.Sprint(last+5), "--replay"), r.acknowledge)())
@@ -162,7 +162,7 @@ func (r *rig) awaitCollection(config *tampv1.Store) int {
 	defer store.Close()
 	var live, stored []string
 	r.await("collection", func() bool {
-		listing, err := r.cluster.Client.List(r.ctx, &tampv1.ListFilesRequest{Table: "events"})
+		listing, err := r.cluster.Client.List(r.ctx, &tampv1.ListFilesRequest{Table: "traffic"})
 		r.must(err)
 		objects, err := store.List(r.ctx, "", "")
 		r.must(err)

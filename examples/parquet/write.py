@@ -53,10 +53,10 @@ def main() -> None:
     args = parser.parse_args()
 
     with tamp.Client() as client:
-        client.create_table("events", SCHEMA, sort_by=["host", "time"], policy={"fan_in": 4})
-        done = 0 if args.replay else client.sequence("events", args.source)
+        client.create_table("traffic", SCHEMA, sort_by=["host", "time"], policy={"fan_in": 4})
+        done = 0 if args.replay else client.sequence("traffic", args.source)
         for batch in range(done + 1, args.batches + 1):
-            result = client.append("events", events(args.source, batch), producer=args.source, sequence=batch)
+            result = client.append("traffic", events(args.source, batch), producer=args.source, sequence=batch)
             print(args.source, batch, "duplicate" if result.duplicate else "added", flush=True)
 
 
