@@ -25,6 +25,12 @@ func shards(ids []uint32) string {
 	return english.PluralWord(len(ids), "shard", "") + " " + english.WordSeries(words, "and")
 }
 
+// Two of unsound's answers, which its callers tell from the rest.
+const (
+	isRecovering = "is recovering"
+	isBehind     = "is behind"
+)
+
 // unsound says why a member cannot be counted on for a shard, or returns "".
 func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 	m, own := c.Members[member-1], c.replica(member, leader.Shard)
@@ -32,11 +38,11 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 	case own == nil:
 		return "is down"
 	case own.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING:
-		return "is recovering"
+		return isRecovering
 	case m.Status.Unfit != "":
 		return "is not ready"
 	case member != leader.Leader && (own.Leader != leader.Leader || !slices.Contains(leader.KeepingUp, member)):
-		return "is behind"
+		return isBehind
 	}
 	return ""
 }
@@ -73,7 +79,7 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 	for _, other := range group {
 		if why := c.unsound(other, leader); why != "" && other != member {
 			unsound = append(unsound, c.Members[other-1].Name+" "+why)
-			recovering = recovering || why == "is recovering"
+			recovering = recovering || why == isRecovering
 		}
 	}
 	switch {
@@ -96,7 +102,7 @@ func (c *cluster) warn() {
 			continue
 		}
 		for _, member := range shard.Members(c.Genesis, id) {
-			if c.unsound(member, s) == "is behind" {
+			if c.unsound(member, s) == isBehind {
 				behind[member-1] = append(behind[member-1], id)
 			}
 		}
@@ -138,7 +144,7 @@ func (c *cluster) warn() {
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {
-		warn(`Kept because the outputs that replaced them are missing from the store: %s. See "Garbage is held" in the runbook.`,
+		warn(`Kept because the outputs that replaced them are missing, or the store refuses to delete them: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
 }
@@ -165,9 +171,9 @@ func Recovery(node *tampv1.NodeStatus) string {
 			missing = append(missing, member.Name)
 		}
 	}
-	text := "is recovering"
+	text := isRecovering
 	if len(missing) > 0 {
-		text += ", and waits for " + strings.Join(missing, " and ")
+		text += ", and waits for " + english.WordSeries(missing, "and")
 	}
 	if s := node.Shards[i]; s.Recovery != "" {
 		text += fmt.Sprintf(". Shard %d: %s", s.Shard, s.Recovery)

@@ -117,28 +117,22 @@ func (c *cluster) joinShards() {
 	c.Totals = Sum(c.Shards)
 }
 
-// Sum adds up the counts and rates of different shards.
+// Sum adds up the counts and rates of different shards. It finds them by type, so a new one needs no line here.
 func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
 	total := &tampv1.ShardStatus{}
+	sum := total.ProtoReflect()
 	for _, shard := range shards {
-		addCounts(total, shard)
+		for f, v := range shard.ProtoReflect().Range {
+			switch {
+			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
+			case f.Kind() == protoreflect.Uint64Kind:
+				sum.Set(f, protoreflect.ValueOfUint64(sum.Get(f).Uint()+v.Uint()))
+			case f.Kind() == protoreflect.DoubleKind:
+				sum.Set(f, protoreflect.ValueOfFloat64(sum.Get(f).Float()+v.Float()))
+			}
+		}
 	}
 	return total
-}
-
-// addCounts adds every count and rate, so that a new one needs no line here.
-func addCounts(total, shard *tampv1.ShardStatus) {
-	sum := total.ProtoReflect()
-	shard.ProtoReflect().Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		switch {
-		case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
-		case f.Kind() == protoreflect.Uint64Kind:
-			sum.Set(f, protoreflect.ValueOfUint64(sum.Get(f).Uint()+v.Uint()))
-		case f.Kind() == protoreflect.DoubleKind:
-			sum.Set(f, protoreflect.ValueOfFloat64(sum.Get(f).Float()+v.Float()))
-		}
-		return true
-	})
 }
 
 // joinWorkers takes each worker from the door that heard it last.

@@ -316,7 +316,7 @@ type Table struct {
 	BacklogRuns uint64 `protobuf:"varint,8,opt,name=backlog_runs,json=backlogRuns,proto3" json:"backlog_runs,omitempty"`
 	// Replaced files that are not yet deleted.
 	GarbageFiles uint64 `protobuf:"varint,9,opt,name=garbage_files,json=garbageFiles,proto3" json:"garbage_files,omitempty"`
-	// Those of them kept because their job's outputs are missing from the store.
+	// Those of them kept because their job's outputs are missing, or the store refuses to delete them.
 	HeldFiles uint64 `protobuf:"varint,10,opt,name=held_files,json=heldFiles,proto3" json:"held_files,omitempty"`
 	// Jobs that are running, waiting or quarantined.
 	Jobs           uint64 `protobuf:"varint,11,opt,name=jobs,proto3" json:"jobs,omitempty"`
