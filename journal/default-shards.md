@@ -6,7 +6,7 @@ The default was one shard. A shard's step loop runs on one core and was the bott
 | Option | For | Against |
 | --- | --- | --- |
 | One shard | A follower's death stalls nothing. One log to read. | One core does all the deciding. |
-| One for each member | Three shards gave 1.7 times the rate (the lead's figure, not measured again here). Every member leads. | Any member's death is a failover, for its share of the tables. Each leader lists the store for orphans. |
+| One for each member | Three shards gave 1.7 times the rate (an earlier figure, not measured again here). Every member leads. | Any member's death is a failover, for its share of the tables. Each leader lists the store for orphans. |
 
 We chose the second. The rule is in `client/init.go`; a restore keeps the backup's number.
 

@@ -25,7 +25,7 @@ type commands struct {
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run a store, three coordinators and workers on this machine, until Ctrl-C."`
 
 	Table tableCmd `cmd:"" group:"Data" help:"Create, inspect, change, repair and drop tables."`
-	Put   putCmd   `cmd:"" group:"Data" help:"Add rows from JSON Lines or CSV to a table, in one transaction."`
+	Put   putCmd   `cmd:"" group:"Data" help:"Add rows from JSON Lines or CSV, or Parquet files, to a table in one transaction."`
 	Scan  scanCmd  `cmd:"" group:"Data" help:"Print a table's rows."`
 	Files filesCmd `cmd:"" group:"Data" help:"List a table's files."`
 
@@ -35,7 +35,7 @@ type commands struct {
 
 	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog, or why a table is not merging."`
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
-	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List and cancel merge jobs."`
+	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List, cancel and retry merge jobs."`
 	Build      buildCmd      `cmd:"" group:"Operate" help:"Block or unblock a build of the worker."`
 	Pause      pauseCmd      `cmd:"" group:"Operate" help:"Pause merging or deleting, for some tables or all."`
 	Resume     resumeCmd     `cmd:"" group:"Operate" help:"Resume merging or deleting, for some tables or all."`

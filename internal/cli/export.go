@@ -34,8 +34,12 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 && conn.hasStore() && !c.Unpaused {
+			which := "--all"
+			if len(c.Tables) > 0 {
+				which = "TABLE..."
+			}
 			return fmt.Errorf("nothing was exported: deleting is on in table %q, so this cluster could delete files that the manifest names. "+
-				`Run "tamp pause --all --merging --deleting" first. If nothing will read the files, add --unpaused`, tables[i].Spec.Name)
+				`Run "tamp pause %s --merging --deleting" first. If nothing will read the files, add --unpaused`, tables[i].Spec.Name, which)
 		}
 		w := manifest.NewWriter(out.stdout)
 		var files uint64

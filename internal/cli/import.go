@@ -34,13 +34,12 @@ type importCmd struct {
 }
 
 func (*importCmd) Help() string {
-	return `Each line is a table's spec, or a run. Give a cell's runs oldest first.
+	return `Each line is a table's spec, or a run. A run may have a "partition" and a "window". Give a cell's runs oldest first.
 
   {"spec":{"name":"events","format":"sstable"}}
-  {"table":"events","partition":"eu","window":0,"files":[{"path":"old/1.sst",
-    "bytes":4096,"rows":80,"min_key_text":"a","max_key_text":"m"}]}
+  {"table":"events","files":[{"path":"old/1.sst","bytes":4096,"rows":80,"min_key_text":"a","max_key_text":"m"}]}
 
-Nothing changes unless the whole manifest is sound. If an import is interrupted, run it again. A path is imported once, for ever. The tables' merging is left paused.`
+Nothing changes unless the whole manifest is sound, and agrees with the store. If an import is interrupted, run it again. A path is imported once, for ever. The tables' merging is left paused.`
 }
 
 // An importing is one table's part of an import.
@@ -267,7 +266,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 					case errors.Is(err, fs.ErrNotExist):
 						return fmt.Errorf("line %d: %q is not in the store", run.Line, f.GetPath())
 					case err != nil:
-						return err
+						return fmt.Errorf("%w\nTo import without checking the store, add --no-check-store", err)
 					case uint64(size) != f.GetBytes():
 						return fmt.Errorf("line %d: %q has %d bytes in the store, not %d", run.Line, f.GetPath(), size, f.GetBytes())
 					}

@@ -85,7 +85,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 type restoreFlags struct {
 	Restore        string  `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
 	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
-	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"What becomes of the backup's credentials, if it has any. One that was revoked after it was made would be valid again."`
+	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the backup has credentials. With keep, one that was revoked since the backup is valid again."`
 }
 
 // prepare checks the backup and says what it holds.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -128,7 +129,9 @@ func (c *putCmd) readRows(ctx context.Context, out *console) ([]rowfile.Row, err
 	var rows []rowfile.Row
 	for _, name := range c.Files {
 		more, err := readRowFile(ctx, name, out.stdin, options)
-		if err != nil {
+		if err != nil && strings.HasSuffix(name, ".parquet") {
+			return nil, fmt.Errorf("%w\nTable %q is not a Parquet table; make one with \"tamp table create --format parquet\"", err, c.Table)
+		} else if err != nil {
 			return nil, err
 		}
 		rows = append(rows, more...)

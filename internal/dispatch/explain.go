@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/quarrystone/tamp/internal/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -40,7 +42,7 @@ func (d *Dispatcher) Explain(of *catalog.Table) (findings []*tampv1.Finding) {
 	}
 	if len(findings) == 0 {
 		found(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE,
-			"There is nothing to merge: no cell has two runs in a row that are not full. A run is full at %d bytes.", policy.GetFullRunBytes())
+			"There is nothing to merge: no cell has two runs in a row that are not full. A run is full at %s.", humanize.IBytes(policy.GetFullRunBytes()))
 	}
 	return findings
 }
