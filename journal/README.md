@@ -16,7 +16,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
-| [More nodes, on one machine](more-nodes-on-one-machine.md) | What does a job cost when every door talks to nine shards? |
+| [Scaling out](scaling-out.md) | Why do nine machines do twice the work of three, and what did real machines find? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |

@@ -45,14 +45,10 @@ The price is that log in memory. Incremental snapshots were not built.
 
 ## The soak
 
-[Its figures](../docs/scaling.md#the-design-tier) level off, and miss twice. Four windows passed 250 ms. Two came while our own tests ran on the same cores; we did not trace the others.
-The shared disk was too full for it, so it ran in memory, and no full-size run on a disk has met the p99 target.
+The first ran on one busy machine, with its data in memory. It levelled off, and missed twice: four windows passed 250 ms, and the catch-up stalled for 5 s.
 
 The 5 s stall in the catch-up is ours. We had put the earlier ones down to the machine. The logs show the copy causing no election at all, and then
 shard 2 going back to the recovered node 11 s after it had the log; the lab saw that node catch up only 10 s later. Raft's progress tells a leader what is stored, not what is applied.
 A follower now says when it has over 4 MiB to apply, and a leader does not rebalance to it until that ends. A replica test shows it, and a full-size run of 30 s on a real disk then stalled for 634 ms.
 
-## Separate machines
-
-We asked twice for machines, first 22 and then 5, and none could be started. So the curve for 3, 6 and 9 coordinators, one shard against three on
-separate machines, and the burst across three zones with a power cut were not run. Nine processes on one machine would only have measured that machine.
+[The soak on separate machines](../docs/scaling.md#the-design-tier), with real disks, also misses in a few windows. [Scaling out](scaling-out.md) has what it found.

@@ -10,15 +10,17 @@ The default was one shard. A shard's step loop runs on one core and was the bott
 
 We chose the second. The rule is in `client/init.go`; a restore keeps the backup's number.
 
-Measured later, at ea55455, on one machine: three nodes pinned to three cores each, and two labs of 2,400 slots on seven other cores, of which they used at most four. One run each.
+Measured later on [three separate machines](../docs/scaling.md#the-scaling-curve) of 8 cores, as medians of three runs:
 
-| Shards | `cycle`, jobs/s | Cores busy on each node | `commit`, jobs/s |
+| Shards | `cycle`, jobs/s | Cores busy in each coordinator | `commit`, jobs/s |
 | --- | --- | --- | --- |
-| 1 | 34,639 | 1.7, 1.2, 1.2 | 80,743 |
-| 3 | 50,004 | 1.9 to 2.1 | 149,757 |
-| 6 | 64,234 | 2.5 to 2.6 | 156,495 |
+| 1 | 20,204 | 1.9 in the leader, 1.4 in the others | 60,441 |
+| **3** | 50,382 | 3.0 to 4.2 | 123,609 |
+| 6 | 67,604 | 3.2 to 4.7 | 147,536 |
+| 12 | 73,241 | 4.0 to 5.0 | not run |
 
-Three beat one by 1.4 and 1.9 times. Six gave 28% more on `cycle`, by using cores that three left idle. One run on one machine did not seem enough to change the default again.
+Three beat one by 2.5 and 2.0 times, which settles that. Six gave a third more on `cycle`, by using cores that three left idle. The default stays: `init` does not know the machines' cores,
+each shard adds heartbeats to [an idle cost](idle-wake-ups.md) that has little room, and three already do 2.5 times the design tier's rate. The sizing guide says when to ask for more.
 
 What the change turned up:
 
