@@ -144,7 +144,7 @@ func TestBadFlagsAreRefusedWithTheirCause(t *testing.T) {
 }
 
 func TestWritersComeFromTheFlagThenTheScenarioThenTheSlots(t *testing.T) {
-	for args, want := range map[string]int{"overload --writers 7": 7, "overload": 4000, "cycle --slots 30": 60} {
+	for args, want := range map[string]int{"idle --writers 7": 7, "idle": 64, "overload": 8000, "cycle --slots 30": 60} {
 		if c, err := parseConfig(strings.Fields(args), io.Discard); err != nil || c.writers != want {
 			t.Errorf("%s: got %d writers and %v, want %d", args, c.writers, err, want)
 		}

@@ -23,7 +23,8 @@ var overload = scenario{
 	about: "The leader's disk is slowed, then every disk, and each time twice what they can take is offered.",
 	defaults: func(c *config) {
 		c.tables, c.zipf, c.files, c.deleteDelay = 1000, 0, 200_000, 2*time.Second
-		c.slots, c.writers, c.listings, c.listCells = 4000, 4000, 100, 1
+		// Fewer than two writers a slot would limit the capacity that is measured, and so the load that is offered.
+		c.slots, c.listings, c.listCells = 4000, 100, 1
 		c.duration, c.window = 20*time.Second, 2*time.Second
 	},
 	flags: func(c *config, f *flag.FlagSet) {
