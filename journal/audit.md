@@ -142,3 +142,78 @@ The original logs were not found, so we starved race-detector builds of f59b9fb 
 
 So starved clients lose leases, and starved coordinators took none away. The guarantees now say so. Two things are inferred, not shown. The last run counted 16 results as "made late", but a history times a result
 from when the client library took it, and these starved clients took up to 4.6 s over a commit. The missing input probably belonged to an ingest whose lease had ended, and was collected a second later.
+
+## The third audit
+
+Made by a third model that wrote none of the code, and again no person's review. It began at 35bf431, and read the changes to the core since ef66c3e. Its last runs are of 1912844.
+It wrote the fixes below, so it is no independent check of those.
+
+### What is newly promised
+
+| Page | Promise | Checked by |
+| --- | --- | --- |
+| Security | Credentials work without shard 0. A revocation is acknowledged only once every shard has it. | The recorder, on 6 nodes that lose each group's quorum for 14 s |
+| Backup | A restore keeps or revokes the backup's credentials, as told. | The recorder, both ways, and again through the copies alone |
+| Architecture | Results of jobs have half of an entry if they need it. | Reading, and a probe: **broken** |
+| Architecture | A copy of a committed result is answered without the log. | The simulator's and chaos's verdict rules |
+| Replication | A busy leader keeps its term, and a stuck one is replaced 2 s later. | Reading only. A repeat is a duplicate to Raft, so reads stay safe. But a stuck loop costs about 2.4 s, more than the 2 s that promises 7 and 9 allow for a crash. |
+| Object store | A listing has every object that outlasts it. | Reading only |
+
+### Findings
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Simulator, seed 1019435, one of 100,000 | **A result that was called invalid committed.** Its window had expired, the operator ended retention, and a delayed copy arrived. A writer that ingests those rows again has them twice. A gap in a sequence and a replacement had the same hole. | 16ad471: the lease remembers such results, and they stay invalid. The seed replays to the same event, and passes. |
+| Reading the batcher | **Large ingests shut finished jobs out.** It balanced the two kinds by count, and began each entry with ingests, so a turn of 1 MiB left no room, entry after entry. | 6d0aaa1: the balance counts bytes, and outlasts an entry. |
+| Repeating `bench overload` both ways | **The benchmark had become weaker.** With 4,000 writers it measured a capacity of 7,220 jobs/s where the cluster did 10,400. So it offered 1.4 times the real one, and reported a goodput of 1.43. | 1912844: 8,000 writers again, which gave 9,727 and 1.08. |
+
+For the first, we could have called "invalid" a verdict of its moment and excused it in the checker. That leaves every writer to learn the truth by closing its lease, so we did not.
+Remembering only the highest cutoff is smaller, but mends one of the three cases. The price is that an unchanged result now needs a new ingest once its reason has passed.
+
+For the second, with 20 ms syncs and 30 writers of 1,000 files a commit, a lone worker did 7 jobs in 11 s, and its slowest commit took 3.09 s. After the fix it did 42, and 0.22 s.
+Two loads of 300 files a commit had shown only 0.77 and 0.28 s, since a turn that does not fill the entry lets results in. Under `bench overload --victim leader`, goodput was 0.37 in one run
+with the old batcher, and 0.78 and 0.88 with the new. We did not find out why that gain is so large, or why goodput still falls.
+
+### Runs
+
+Chaos ran at the default load on 16 cores, beside the simulator, with time bounds on. No run had a violation or lost a healthy lease, and none was left out. The p99 includes the outages.
+**None averaged 500 jobs/s**; each had acknowledged as many jobs as were offered within 12 s of its end. Only one timed any reassignment.
+
+| Replicas | Shards | 35bf431: seed | Jobs/s | Commit p99 | 1912844: seed | Jobs/s | Commit p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 1247430947 | 446 | 1.4 s | 4182581621 | 439 | 1.9 s |
+| 3 | 3 | 2862521981 | 472 | 2.5 s | 3060193929 | 446 | 2.2 s |
+| 5 | 1 | 1543597275 | 433 | 3.1 s | 2413596192 | 383 | 2.0 s |
+| 5 | 3 | 3144227638 | 421 | 2.4 s | 2435163171 | 442 | 2.8 s |
+
+On separate machines, 1912844 ran for 300 s at 500 jobs/s with 4 inputs, on coordinators of 2 cores. The faults were power loss of one (also silent), of a majority and of all; a partition and a one-way one;
+a disk of 20 operations a second; clocks 2 hours ahead and behind; and a destroyed machine that was replaced. Both runs reached their last read of every row, and were judged with time bounds.
+
+| Replicas | Seed | Acknowledged | Jobs/s | Commit p99 | Longest stall while a majority was up | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2993634449 | 300,975 | 499 | 35 ms | 0.8 s | 0 |
+| 5, with 75 workers killed | 549676860 | 301,739 | 500 | 63 ms | 0.5 s | 0 |
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| Simulator, seeds 1000001 to 1100000 | 35bf431 | One failed, above |
+| Simulator, seeds 1100001 to 1200000 | 16ad471 | None failed |
+| Simulator, seeds 1200001 to 1300000 | 1912844 | None failed |
+| The second recorder, three runs, one under the race detector | 16ad471 | 43 faults, 39,399 writes, 90,609 reads; none of 44 rules broken, and no race |
+| The second recorder, three runs | 1912844 | 45 faults, 41,953 writes, 111,522 reads; none broken. The last use of a revoked credential was 0.34 s after its revocation. |
+| 1,816 random drops from tables of thousands of runs, against a model, with a follower and a backup | 16ad471 | No difference |
+| Fuzzing the decoder of runs, 631,788 inputs | 22209d7 | No difference from the generated code |
+
+Nothing here aimed at a shard above 5,000 jobs/s under faults, where doors prefer their own shard; reading shows that this never leaves a worker idle. The separate machines were not secured, and their store had no fault.
+
+### Tests that were changed since the second audit
+
+| Change | Judgement |
+| --- | --- |
+| `bench overload` has 4,000 writers | Weaker, and undone. |
+| Chaos demands that writers catch up, and has 900 slots | Stricter. The added slots make the load no lighter, and no limit, fault or seed changed. |
+| Two tests replace the one of credentials without shard 0 | Right: the old one asserted a limit that is gone. A cut-off node's 10 s is still tested. |
+| `bench idle` has 64 writers | As strict: it holds the same polls, and one job at a time needs few writers. |
+| The lab asks again for its last status, for a minute | No check of the product is looser. The burst that lost its report to this was repeated with more worker machines and an earlier fault, so it is another run. |
+| Wording, new flags and new signatures in other tests | As strict. No rule of the checker and no fault of the simulator changed. |
+| `removal.txt` no longer commits a replacement that was invalid before | The audit's own change, since that was the first finding. It now demands the refusal too. |
