@@ -97,13 +97,18 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	other := func(q *queue[T]) bool { return q.table&^Apart != b.last }
 	alone := b.cuts-b.lastSince > aloneAfterCuts && !slices.ContainsFunc(b.turns[0], other) && !slices.ContainsFunc(b.turns[1], other)
 	var taken Size
-	for len(b.turns[0])+len(b.turns[1]) > 0 && !taken.Reaches(limit) {
+	// A slot waits about three entries between jobs, so plain items that filled every entry would idle the workers.
+	plainRoom := limit.Items
+	if len(b.turns[1]) > 0 && !alone {
+		plainRoom /= 2
+	}
+	for (len(b.turns[1]) > 0 || len(b.turns[0]) > 0 && plainRoom > 0) && !taken.Reaches(limit) {
 		if len(b.turns[0]) == 0 || len(b.turns[1]) == 0 {
 			b.ahead = 0
 		}
 		// One turn can fill an entry, so the balance outlasts it.
 		kind, sign := 0, 1
-		if len(b.turns[0]) == 0 || (len(b.turns[1]) > 0 && b.ahead > 0) {
+		if len(b.turns[0]) == 0 || plainRoom <= 0 || (len(b.turns[1]) > 0 && b.ahead > 0) {
 			kind, sign = 1, -1
 		}
 		q := b.turns[kind][0]
@@ -112,6 +117,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			first := q.items[q.next]
 			q.items[q.next] = sized[T]{}
 			batch = append(batch, first.item)
+			plainRoom -= 1 - kind
 			b.ahead += sign * max(first.bytes, limit.Bytes/limit.Items)
 			taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
 			b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}

@@ -120,3 +120,15 @@ func TestLargeItemsOfOneKindDoNotShutTheOtherOut(t *testing.T) {
 		}
 	}
 }
+
+func TestPlainItemsFillAnEntryOnlyIfNoneApartWaits(t *testing.T) {
+	var b Batcher[uint64]
+	for table := range uint64(5000) {
+		b.Add(table, table, 1)
+	}
+	b.Add(7|Apart, Apart, 1)
+	limit := Size{Items: 512, Bytes: 1 << 20}
+	if first, second := len(b.Cut(nil, limit)), len(b.Cut(nil, limit)); first != 257 || second != 512 {
+		t.Errorf("the entries have %d and %d items, want 257 and 512", first, second)
+	}
+}
