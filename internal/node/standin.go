@@ -11,8 +11,8 @@ import (
 const (
 	// A loop that has not ticked for this long gets a stand-in, well before its peers would give up on it.
 	standInEvery = 100 * time.Millisecond
-	// After this many repeats the loop may be stuck, and the group is left to go on without it.
-	maxStandIns = int(unfitAfter / standInEvery)
+	// After this many repeats the loop may be stuck. The group still has time to replace it within a failover's 2 s.
+	maxStandIns = 14
 	// An older heartbeat means that the replica has stopped sending them, and not that it is busy.
 	freshTicks = 3
 )
