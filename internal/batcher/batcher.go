@@ -103,7 +103,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 		plainRoom /= 2
 	}
 	for (len(b.turns[1]) > 0 || len(b.turns[0]) > 0 && plainRoom > 0) && !taken.Reaches(limit) {
-		if len(b.turns[0]) == 0 || len(b.turns[1]) == 0 {
+		if len(b.turns[0]) == 0 || len(b.turns[1]) == 0 || plainRoom <= 0 {
 			b.ahead = 0
 		}
 		// One turn can fill an entry, so the balance outlasts it.

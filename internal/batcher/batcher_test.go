@@ -132,3 +132,32 @@ func TestPlainItemsFillAnEntryOnlyIfNoneApartWaits(t *testing.T) {
 		t.Errorf("the entries have %d and %d items, want 257 and 512", first, second)
 	}
 }
+
+func TestPlainItemsSaveUpNothingWhileTheyHaveNoRoom(t *testing.T) {
+	var b Batcher[uint64]
+	limit := Size{Items: 2048, Bytes: 1 << 20}
+	// cut tops up both kinds, so that neither ever runs out, and returns how many items apart the entry has.
+	var waiting [2]int
+	cut := func(plainBytes int) (apart int) {
+		for kind, bytes := range []int{plainBytes, 900} {
+			for ; waiting[kind] < 2048; waiting[kind]++ {
+				b.Add(uint64(kind)*Apart|uint64(waiting[kind]%64), uint64(kind), bytes)
+			}
+		}
+		for _, kind := range b.Cut(nil, limit) {
+			waiting[kind]--
+			apart += int(kind)
+		}
+		return apart
+	}
+	for range 200 {
+		cut(100)
+	}
+	for entry, without := 0, 0; entry < 100; entry++ {
+		if without++; cut(40<<10) > 0 {
+			without = 0
+		} else if without > 2 {
+			t.Fatalf("%d entries in a row had no item apart", without)
+		}
+	}
+}
