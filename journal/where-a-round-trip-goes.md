@@ -60,4 +60,7 @@ keep jobs from free workers. Applying one shard's tables in parallel would break
 
 ## What limits it now
 
-The leader of the fullest shard, at about 12 µs a job on one core, and three replicas that each apply every job: a third of the coordinators' CPU. System calls and the scheduler are another quarter.
+It ended at [2.6 times PostgreSQL](../docs/performance.md#against-postgresql), so the goal of 3 was not reached. The safety fixes that followed cost nothing that we could measure:
+six runs each of 35bf431 and 03b0b19 had the same median, 100,800.
+
+The limit is the leader of the fullest shard, at about 12 µs a job on one core, and three replicas that each apply every job: a third of the coordinators' CPU. System calls and the scheduler are another quarter.
