@@ -172,7 +172,7 @@ Remembering only the highest cutoff is smaller, but mends one of the three cases
 
 For the second, with 20 ms syncs and 30 writers of 1,000 files a commit, a lone worker did 7 jobs in 11 s, and its slowest commit took 3.09 s. After the fix it did 42, and 0.22 s.
 Two loads of 300 files a commit had shown only 0.77 and 0.28 s, since a turn that does not fill the entry lets results in. Under `bench overload --victim leader`, goodput was 0.37 in one run
-with the old batcher, and 0.78 and 0.88 with the new. We did not find out why that gain is so large, or why goodput still falls.
+with the old batcher, and 0.78 and 0.88 with the new. It still fell because ingests filled every entry, so that the workers idled: see [overload](#overload).
 
 ### Runs
 
@@ -217,3 +217,77 @@ Nothing here aimed at a shard above 5,000 jobs/s under faults, where doors prefe
 | The lab asks again for its last status, for a minute | No check of the product is looser. The burst that lost its report to this was repeated with more worker machines and an earlier fault, so it is another run. |
 | Wording, new flags and new signatures in other tests | As strict. No rule of the checker and no fault of the simulator changed. |
 | `removal.txt` no longer commits a replacement that was invalid before | The audit's own change, since that was the first finding. It now demands the refusal too. |
+
+## The fourth audit
+
+Made by a fourth model that wrote none of the code and changed none, and no person's review. It read the two changes since 1912844, and its runs are of cc522d9.
+The separate machines had been given back, so their runs remain those of 1912844.
+
+### Overload
+
+With the leader's disk slow, goodput had been 0.78, 0.88, 0.73 and 0.68 of capacity, where it must stay above 0.8. Ingests filled every entry, so a job's round trip took 100 ms,
+and 4,000 slots could do no more than 36,000 jobs/s. The fix's author tried two limits on ingests while jobs' results wait; the audit repeated only the first.
+
+| Ingests may have | Goodput in a trial build | Decision |
+| --- | --- | --- |
+| Half of an entry | 0.89 | Kept: 1706c4b |
+| A quarter | 1.04 | Not kept: on paper it would cut capacity when every disk is slow |
+
+The audit made four runs of `tamp-lab bench overload --json`, two at a time on 16 cores each, with nothing else running. All passed, and nothing was redone.
+
+| Seed | The leader's disk: capacity, jobs/s | Goodput over it | Every disk: capacity | Goodput over it |
+| --- | --- | --- | --- | --- |
+| 985298249 | 43,801 | 0.92 | 8,656 | 1.02 |
+| 1980098990 | 42,886 | 0.99 | 8,261 | 1.06 |
+| 481973729 | 43,892 | 0.94 | 8,586 | 1.02 |
+| 2537680128 | 43,366 | 0.91 | 8,506 | 1.03 |
+
+Half an entry seems to have a price too. With every disk slow, capacity was 9,605 and 9,727 before it, and goodput about 10,400, against 8,800 now. The first capacity is also below the earlier 47,876,
+which helps its ratio, though goodput itself rose from about 37,000 to between 39,452 and 42,638. The two builds were not run side by side.
+
+### Reading the changes
+
+**1706c4b could shut finished jobs out again; 0d14a30 mends it.** In cc522d9, once ingests have had their half, results are still charged to the balance between the two kinds, and ingests cannot spend that credit. So it grows without bound
+while each entry has 1,024 small ingests and more than 512 KiB of results. If large ingests follow before the small ones have drained, they spend it all at once. That delays results, against promise 10, and loses nothing.
+
+| The batcher alone: 1,000 entries of 100-byte ingests and 900-byte results, then ingests of 40 KiB | Credit | Entries in a row without a result |
+| --- | --- | --- |
+| 1912844 | 1 KiB | 0 |
+| cc522d9 | 357 MiB | 350 |
+| 0d14a30, where `Cut` also clears `ahead` when `plainRoom` is spent | 1 KiB | 0 |
+
+It was not tried on a cluster, and no run below aims at it. With steady sizes, in 150 random mixes, neither kind missed two entries in a row. An operator's commands share the ingests' half, and keep their turn.
+
+The audit proposed that one line, so it is no independent check of it. It landed after the runs below: chaos, the recorder and the range of seeds were not repeated on it.
+One run of `bench overload` for each fault with that line gave 1.03 of 43,885 jobs/s for the leader's disk and 0.99 of 8,618 for every disk, with nothing redone.
+
+cc522d9 stops repeating heartbeats after 1.4 s. A follower with a prompt disk campaigns within 0.5 s more, so a stuck loop costs up to 1.9 s and an election. That is only just within the 2 s of promises 7 and 9,
+and is from reading alone: the test counts repeats against the same constant.
+
+### Runs
+
+Chaos ran at the default rate with `--fan-in 4` on 16 cores, beside the simulator, with time bounds on. No run had a violation or lost a healthy lease, and none was left out. The p99 includes the outages,
+and two runs came within 0.06 s of its 3 s. **None averaged 500 jobs/s**; the first four had caught up within 3.5 s of their end. Only the last timed any reassignment, and it found 265 timely.
+
+| Replicas | Shards | Seed | Faults | Acknowledged | Jobs/s | Commit p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 1865067289 | 37 | 64,651 | 464 | 2.95 s |
+| 3 | 3 | 3587147005 | 39 | 67,013 | 486 | 0.97 s |
+| 5 | 1 | 32538982 | 38 | 61,551 | 466 | 2.99 s |
+| 5 | 3 | 1087274356 | 39 | 61,138 | 476 | 2.89 s |
+| 3, for 40 s with `--only kill-worker` | 1 | 1790996289 | 9 | 40,460 | 481 | 12 ms |
+
+| Check | Result |
+| --- | --- |
+| Simulator, seeds 2000001 to 2173000 | None failed. Its entries never fill, so it says little of the batcher's change. |
+| The second recorder, on secured clusters of 3, 5 and 6 nodes; seeds 3338834050, 3705784052 and 2785275332 | 48 faults, 40,870 writes, 108,957 reads; none of 44 rules broken. The last use of a revoked credential was 0.24 s after its revocation in a calm, and 3.52 s in a fault. |
+
+### Tests that the third audit changed
+
+| Change | Judgement |
+| --- | --- |
+| `removal.txt` (16ad471) | Stricter. Every earlier answer is still demanded, and one refusal more. It fails if a replacement's refusal is forgotten or not looked up, or if its rows are not added up. |
+| `bench overload` has 8,000 writers (1912844) | As strict as before 7b6bac0, which also had 8,000. Goodput was at most 1.06 of the measured capacity, so at least 1.88 times what the cluster did was offered. The test of the defaults still covers a flag, a scenario and the slots. |
+
+Two planted faults passed all of the catalog's tests: replacing a run of a job that is not quarantined, and forgetting a replacement that was refused for its row count. The scripts missed the first before 16ad471 too.
+The code is right in both. The other late changes to tests, the lab's repeated status call and `bench idle`'s 64 writers, loosen no check as they are described; their code was not read again.
