@@ -258,7 +258,7 @@ while each entry has 1,024 small ingests and more than 512 KiB of results. If la
 
 It was not tried on a cluster, and no run below aims at it. With steady sizes, in 150 random mixes, neither kind missed two entries in a row. An operator's commands share the ingests' half, and keep their turn.
 
-The audit proposed that one line, so it is no independent check of it. It landed after the runs below: chaos, the recorder and the range of seeds were not repeated on it.
+The audit proposed that one line, so it is no independent check of it. It landed after the runs below; [the fifth audit](#the-fifth-audit) repeated chaos, the recorder and the simulator on it.
 One run of `bench overload` for each fault with that line gave 1.03 of 43,885 jobs/s for the leader's disk and 0.99 of 8,618 for every disk, with nothing redone.
 
 cc522d9 stops repeating heartbeats after 1.4 s. A follower with a prompt disk campaigns within 0.5 s more, so a stuck loop costs up to 1.9 s and an election. That is only just within the 2 s of promises 7 and 9,
@@ -291,3 +291,27 @@ and two runs came within 0.06 s of its 3 s. **None averaged 500 jobs/s**; the fi
 
 Two planted faults passed all of the catalog's tests: replacing a run of a job that is not quarantined, and forgetting a replacement that was refused for its row count. The scripts missed the first before 16ad471 too.
 The code is right in both. The other late changes to tests, the lab's repeated status call and `bench idle`'s 64 writers, loosen no check as they are described; their code was not read again.
+
+## The fifth audit
+
+Made by a fifth model that wrote none of the code and changed none, and no person's review. 0d14a30 fixes the batcher's drifting balance: `Cut` clears it before each turn once ingests
+have had their half, so they can save up one turn at most. These runs are of that code, on 16 shared cores. None aims at the drift itself, which the batcher's new test does.
+
+| Check | Result |
+| --- | --- |
+| `bench overload`, one run, seed 3086552045 | Goodput was 0.94 of 47,712 jobs/s with the leader's disk slow, and 1.00 of 8,765 with every disk. Nothing was redone. Its first seconds overlapped another benchmark. |
+| Simulator, seeds 3000001 to 3020000 | None failed |
+| The second recorder, 3 nodes, seed 68982550 | 14 faults, 5,827 writes, 12,126 reads; none of the 43 rules that it reached was broken |
+
+Chaos ran with 3 shards, 500 jobs/s offered and time bounds on. No run broke a safety rule or lost a healthy lease, and none was left out. The p99 includes the outages, and is over 3 s in the last run.
+
+| Replicas | Inputs | Seed | Faults | Acknowledged | Jobs/s | Commit p99 | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 10 | 548969266 | 33 | 85,265 | 214 | 2.66 s | **1** |
+| 5 | 10 | 3666000264 | 37 | 88,717 | 232 | 2.79 s | 0 |
+| 3 | 4 | 2354330375 | 34 | 62,858 | 442 | 2.55 s | 0 |
+| 5 | 4 | 820073783 | 41 | 66,332 | 459 | 3.41 s | 0 |
+
+**One job started late, against promise 9, and the cause is not established.** It was due at 96.06 s, while the writers caught up after the faults, and had not started 1 s later although a slot was idle.
+The first two runs shared their cores with each other, the recorder and the simulator, and the load average reached 263. Another shard stalled for 0.7 s in that same second with no fault injected,
+so a lack of CPU is likely, but it is not shown. That seed was not run again. The runs with 4 inputs began before this verdict was known, and are a lighter load, so they do not clear it.
