@@ -315,3 +315,6 @@ Chaos ran with 3 shards, 500 jobs/s offered and time bounds on. No run broke a s
 **One job started late, against promise 9, and the cause is not established.** It was due at 96.06 s, while the writers caught up after the faults, and had not started 1 s later although a slot was idle.
 The first two runs shared their cores with each other, the recorder and the simulator, and the load average reached 263. Another shard stalled for 0.7 s in that same second with no fault injected,
 so a lack of CPU is likely, but it is not shown. That seed was not run again. The runs with 4 inputs began before this verdict was known, and are a lighter load, so they do not clear it.
+
+The history narrows it. No shard granted anything from 96.5 to 97.0 s, the commits answered just after had taken up to 1.4 s, and the next job of that table and window started at 97.15 s.
+So the whole cluster stood still, and this job was not passed over. The race tests were running on the other 16 cores and the same disk. The history cannot say whether the machine or Tamp stalled.
