@@ -102,13 +102,17 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 	if len(b.turns[1]) > 0 && !alone {
 		plainRoom /= 2
 	}
-	for (len(b.turns[1]) > 0 || len(b.turns[0]) > 0 && plainRoom > 0) && !taken.Reaches(limit) {
-		if len(b.turns[0]) == 0 || len(b.turns[1]) == 0 || plainRoom <= 0 {
+	for !taken.Reaches(limit) {
+		plain, apart := len(b.turns[0]) > 0 && plainRoom > 0, len(b.turns[1]) > 0
+		if !plain && !apart {
+			break
+		}
+		if !plain || !apart {
 			b.ahead = 0
 		}
 		// One turn can fill an entry, so the balance outlasts it.
 		kind, sign := 0, 1
-		if len(b.turns[0]) == 0 || plainRoom <= 0 || (len(b.turns[1]) > 0 && b.ahead > 0) {
+		if !plain || b.ahead > 0 {
 			kind, sign = 1, -1
 		}
 		q := b.turns[kind][0]
