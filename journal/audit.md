@@ -90,7 +90,7 @@ reach reused files, and 4372ec0 stopped a leader from rebalancing to a member wi
 ### Separate machines: not repeated
 
 No machines could be had: a request for nine was turned away, and so was one for seven, ten minutes later. **So the final code has never run on separate machines, no run there has had
-500 jobs/s, and none with a destroyed machine has reached its last read of every row.** The runs above are the only evidence from real power loss and real clock jumps.
+500 jobs/s, and none with a destroyed machine has reached its last read of every row.** The runs above were then the only evidence from real power loss and real clock jumps. Later audits, below, had machines.
 Chaos's wiped disks and the simulator's power cuts cover some of that ground, on one machine.
 
 ### Chaos at the default load

@@ -27,7 +27,7 @@ So only less work helps, and nothing that merely reorders it did.
 | --- | --- |
 | A commit reads its inputs once, copies their page once, and followers make no outcomes | `BenchmarkJob`: 8.3 / 8.8 / 8.6 µs to 6.4 / 7.2 / 7.1, before the last of the three readings went |
 | Grants are encoded straight from packed runs into pooled buffers, and decoded in blocks, by the code that listings use | Unpacking had been a ninth of all allocation. The decoder alone: 123,000 to 128,000 jobs/s in the median of four, inside the noise |
-| The heap's goal falls by half in a minute at most | With it 93,000 / 99,600 / 97,900, without 80,200 / 73,500 / 81,800, alternating |
+| The heap's goal falls by half in a minute at most | With it 93,000 / 99,600 / 97,900, without 80,200 / 73,500 / 81,800, alternating. But the build before both, which also lacked it, did 86,700 / 87,000 / 108,800 in the same rounds, so the gain is not proven |
 | A door keeps its workers on its own shard while the others keep up | 104,800 to 114,200 in the median of four, and 73 to 67 µs of CPU |
 | Longer turns for a table while many slots are free | 75 to 70 µs of CPU in one set of four and no change in two others. It is one constant |
 

@@ -7,7 +7,8 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// A page that grows past maxPageBytes is split, and one that shrinks below minPageBytes joins the next.
+// A page that grows past maxPageBytes is split, and one that shrinks below minPageBytes joins the next,
+// which may take it that much past maxPageBytes.
 // A change copies its page, so pages are small; a job's inputs usually lie in one.
 const (
 	maxPageBytes = 2048
