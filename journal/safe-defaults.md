@@ -5,6 +5,7 @@ A caveat in the docs protects only those who read it. Each was reread with one q
 | The caveat | What the default did | Now |
 | --- | --- | --- |
 | After a restore, a credential revoked since the backup is valid again | Let its holder in | The restore revokes them all unless told to keep them, and `tamp init` asks which |
+| An override can lose a revocation | Let its holder in | It suspends them all, until `tamp credential resume` |
 | Pause deleting before an export | Printed a note, under a manifest whose files could go in 10 minutes | It refuses without `--unpaused` |
 | A path is imported once, so check the store first | Made a wrong size permanent | It checks |
 | A merger program has the store's keys | One that logs its environment showed them to every reader, in `tamp jobs` | It has no `AWS_` variable |
@@ -12,7 +13,10 @@ A caveat in the docs protects only those who read it. Each was reread with one q
 
 Revoking from the command, just after the restore, needed no new field. But the cluster would serve the old credentials meanwhile, which is time enough to make another. So the choice is in the genesis.
 
-Left as they are: an override can still lose a revocation, since revoking everything would stop the fleet of a cluster that has only just come back.
+The override was at first left alone, since revoking everything makes every worker exit just as the cluster comes back. A suspended credential is "unavailable", so workers wait.
+It also needs no choice at the time of the override, which would have had to reach whichever member leads next. And in a shard that only keeps copies, revoking would have spread
+to the whole cluster at shard 0's next outage. Resuming is creating the same credential again, so there is no new call.
+
 `--no-sync` and `--insecure` are off by default and say what they cost.
 
 ## What the libraries' source showed

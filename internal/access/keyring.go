@@ -38,6 +38,9 @@ var (
 	// Unavailable sends a client to another node. It has not been refused.
 	errUnconfirmed = status.Error(codes.Unavailable,
 		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")
+	// A worker exits when it is refused, and most suspensions end, so this is no refusal either.
+	errSuspended = status.Error(codes.Unavailable,
+		`an override has suspended that credential, in case its revocation was lost; an operator ends that with "tamp credential resume"`)
 )
 
 // Source is where a keyring learns the cluster's credentials.
@@ -75,7 +78,7 @@ type digest = [sha256.Size]byte
 
 type holder struct {
 	Caller
-	// It ends at revocation, or when the list no longer has it.
+	// It ends at revocation or suspension, or when the list no longer has it.
 	*lifetime
 }
 
@@ -171,7 +174,12 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 			if !c.Revoked {
 				k.unfinished = c.Name
 			}
-		case h != nil && h.Caller == caller && !c.Revoked:
+		case c.Suspended:
+			if h == nil || h.over() {
+				h = &holder{caller, newLifetime()}
+			}
+			h.end(errSuspended)
+		case h != nil && h.Caller == caller && !c.Revoked && !h.over():
 			delete(k.holders, sum)
 		default:
 			if h = (&holder{caller, newLifetime()}); c.Revoked {

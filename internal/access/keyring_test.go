@@ -197,3 +197,24 @@ func TestWhatHasNoRuleIsForAdmins(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspendedCredentialWaitsAndIsNotRefused(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		session := enter("a", admins, nil)
+		for _, stamp := range []uint64{2, 3} {
+			suspended := listOf(stamp, false)
+			suspended.Credentials[0].Suspended = true
+			c.set(false, suspended)
+			time.Sleep(refreshEvery + minRefreshGap)
+			enter("a", admins, errSuspended)
+			enter("a", inOutage, errSuspended)
+		}
+		if !errors.Is(context.Cause(session), errSuspended) {
+			t.Errorf("the session: %v", context.Cause(session))
+		}
+		c.set(false, listOf(4, false))
+		time.Sleep(refreshEvery + minRefreshGap)
+		enter("a", admins, nil)
+	})
+}

@@ -196,5 +196,8 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 		t.deletingPaused = !t.dropped
 		t.revision++
 	}
+	if req.GetSuspendCredentials() {
+		c.suspendCredentials()
+	}
 	return &wire.Outcome{}
 }

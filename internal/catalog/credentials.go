@@ -55,9 +55,12 @@ func checkCredentialName(name string) error {
 }
 
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
+	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()}
 	for _, old := range c.credentials.GetCredentials() {
 		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
 		switch {
+		case sameName && sameSecret && old.Role == req.GetRole() && old.Suspended:
+			return c.copyCredential(made)
 		case sameName && sameSecret && old.Role == req.GetRole() && !old.Revoked:
 			return &wire.Outcome{Credential: old}
 		case sameName:
@@ -66,7 +69,7 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS, "that secret belongs to %q; make a new one", old.Name)
 		}
 	}
-	return c.addCredential(&tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()})
+	return c.addCredential(made)
 }
 
 // copyCredential never undoes a revocation, so copies may come late, twice and in any order.
@@ -102,7 +105,7 @@ func (c *Catalog) revokeCredential(name string) *wire.Outcome {
 	// Copies can share a name, if shard 0 has forgotten the first.
 	for i, old := range list {
 		if old.Name == name {
-			revoked = overlay(old, &tampv1.Credential{Revoked: true})
+			revoked = &tampv1.Credential{Name: old.Name, Role: old.Role, Digest: old.Digest, Revoked: true}
 			list[i] = revoked
 		}
 	}
@@ -112,9 +115,24 @@ func (c *Catalog) revokeCredential(name string) *wire.Outcome {
 	return c.changeCredentials(list, revoked)
 }
 
-// The stamp hashes every change so far. A counter would repeat its values after a loss of history.
+// suspendCredentials follows a loss of history, which may have held the revocation of any of them.
+func (c *Catalog) suspendCredentials() {
+	list := slices.Clone(c.credentials.GetCredentials())
+	for i, old := range list {
+		list[i] = overlay(old, &tampv1.Credential{Suspended: !old.Revoked})
+	}
+	if len(list) > 0 {
+		c.setCredentials(list, fmt.Sprintf("suspended in %x", c.Incarnation()))
+	}
+}
+
 func (c *Catalog) changeCredentials(list []*tampv1.Credential, changed *tampv1.Credential) *wire.Outcome {
-	stamp := xxhash.Sum64(fmt.Appendf(nil, "%x %s %d %x %t", c.credentials.GetStamp(), changed.Name, int32(changed.Role), changed.Digest, changed.Revoked))
-	c.credentials = &tampv1.CredentialList{Credentials: list, Stamp: stamp | 1}
+	c.setCredentials(list, fmt.Sprintf("%s %d %x %t", changed.Name, int32(changed.Role), changed.Digest, changed.Revoked))
 	return &wire.Outcome{Credential: changed}
+}
+
+// The stamp hashes every change so far. A counter would repeat its values after a loss of history.
+func (c *Catalog) setCredentials(list []*tampv1.Credential, change string) {
+	stamp := xxhash.Sum64(fmt.Appendf(nil, "%x %s", c.credentials.GetStamp(), change))
+	c.credentials = &tampv1.CredentialList{Credentials: list, Stamp: stamp | 1}
 }

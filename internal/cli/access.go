@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/access"
@@ -90,6 +93,7 @@ type credentialCmd struct {
 	List   credentialListCmd   `cmd:"" default:"withargs" help:"List the credentials. This is the default."`
 	Create credentialCreateCmd `cmd:"" help:"Make a credential, and write it to a private file."`
 	Revoke credentialRevokeCmd `cmd:"" help:"End a credential for good, with its open calls."`
+	Resume credentialResumeCmd `cmd:"" help:"Let credentials work again that an override has suspended."`
 }
 
 type credentialCreateCmd struct {
@@ -139,6 +143,47 @@ func (c *credentialRevokeCmd) Run(ctx context.Context, out *console) error {
 	})
 }
 
+type credentialResumeCmd struct {
+	Names []string `arg:"" optional:""`
+	All   bool     `commandLineOnly:"" help:"Every one that is not listed as revoked."`
+	connectFlags
+}
+
+func (*credentialResumeCmd) Help() string {
+	return "The override may have lost revocations, so first repeat those that \"tamp credential list\" does not show."
+}
+
+func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {
+	if c.All == (len(c.Names) > 0) {
+		return usagef("name some credentials, or give --all")
+	}
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		chosen, err := conn.ListCredentials(ctx)
+		if err != nil {
+			return err
+		}
+		// One that shard 0 has not suspended is still sent, for the copies in shards that have.
+		chosen = slices.DeleteFunc(chosen, func(listed *tampv1.Credential) bool {
+			return listed.Revoked || !c.All && !slices.Contains(c.Names, listed.Name)
+		})
+		for _, name := range c.Names {
+			if !slices.ContainsFunc(chosen, func(listed *tampv1.Credential) bool { return listed.Name == name }) {
+				return fmt.Errorf("nothing was changed: %q is revoked or unknown; see \"tamp credential list\"", name)
+			}
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelAlters)
+		for _, listed := range chosen {
+			group.Go(func() error { return conn.ResumeCredential(ctx, listed) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		fmt.Fprintf(out.stdout, "Resumed %s.\n", plural(len(chosen), "credential"))
+		return nil
+	})
+}
+
 type credentialListCmd struct {
 	connectFlags
 	jsonFlag
@@ -153,9 +198,9 @@ func (c *credentialListCmd) Run(ctx context.Context, out *console) error {
 		if c.JSON {
 			return printJSONLines(out.stdout, credentials)
 		}
-		g := newGrid(out.stdout, "NAME", "ROLE", "REVOKED")
+		g := newGrid(out.stdout, "NAME", "ROLE", "REVOKED", "SUSPENDED")
 		for _, credential := range credentials {
-			g.row(credential.Name, access.RoleName(credential.Role), yesNo(credential.Revoked))
+			g.row(credential.Name, access.RoleName(credential.Role), yesNo(credential.Revoked), yesNo(credential.Suspended))
 		}
 		return g.flush()
 	})

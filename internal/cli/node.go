@@ -38,7 +38,8 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	}
 	if !c.AcceptDataLoss {
 		return fmt.Errorf("nothing was changed. Node %s %s.\n"+
-			"An override may lose changes that were acknowledged, and ends every open lease. If there is no other way, add --accept-data-loss",
+			"An override may lose changes that were acknowledged. It ends every open lease, and suspends every credential but the root one. "+
+			"If there is no other way, add --accept-data-loss",
 			c.Address, recovery)
 	}
 	if _, err := cl.Override(ctx, c.Address); err != nil {
@@ -46,5 +47,8 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
 	fmt.Fprintln(out.stdout, `Deleting will be paused in every table. Check them with "tamp verify", then: tamp resume --all --deleting`)
+	if c.Credential != "" {
+		fmt.Fprintln(out.stdout, `Credentials will be suspended. Repeat any revocation that "tamp credential list" lacks, then: tamp credential resume --all`)
+	}
 	return nil
 }

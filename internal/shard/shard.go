@@ -194,7 +194,7 @@ func (m machine) Follow() {
 }
 
 func (machine) OverrideEntry(random uint32) []byte {
-	op := &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: random}}
+	op := &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: random, SuspendCredentials: true}}
 	return encode(&wire.Entry{Commands: []*wire.Command{{Op: op}}})
 }
 

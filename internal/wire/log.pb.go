@@ -1009,10 +1009,12 @@ func (x *Collected) GetIncarnation() uint32 {
 
 // Closes every lease, starts a new incarnation and turns deleting off.
 type Reincarnate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set by an override. A restore is told what to do with them.
+	SuspendCredentials bool `protobuf:"varint,2,opt,name=suspend_credentials,json=suspendCredentials,proto3" json:"suspend_credentials,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Reincarnate) Reset() {
@@ -1050,6 +1052,13 @@ func (x *Reincarnate) GetIncarnation() uint32 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Reincarnate) GetSuspendCredentials() bool {
+	if x != nil {
+		return x.SuspendCredentials
+	}
+	return false
 }
 
 // Sent to the first shard before an import into a table of another, so that no other table can have the paths.
@@ -1182,9 +1191,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04hold\x18\x03 \x03(\x04R\x04hold\x12\x14\n" +
 	"\x05freed\x18\x04 \x03(\x04R\x05freed\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"/\n" +
+	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"`\n" +
 	"\vReincarnate\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\aR\vincarnation\":\n" +
+	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12/\n" +
+	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\":\n" +
 	"\fReservePaths\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"

@@ -1426,6 +1426,16 @@ func (m *Reincarnate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendCredentials {
+		i--
+		if m.SuspendCredentials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Incarnation != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Incarnation))
@@ -2159,6 +2169,9 @@ func (m *Reincarnate) SizeVT() (n int) {
 	_ = l
 	if m.Incarnation != 0 {
 		n += 5
+	}
+	if m.SuspendCredentials {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4850,6 +4863,26 @@ func (m *Reincarnate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendCredentials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendCredentials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,8 +87,10 @@ type Credential struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Role Role   `protobuf:"varint,2,opt,name=role,proto3,enum=tamp.v1.Role" json:"role,omitempty"`
 	// The SHA-256 of the secret's text.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Revoked       bool   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Digest  []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Revoked bool   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// An override may have lost its revocation, so it opens nothing until it is created again. Never set with revoked.
+	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Credential) GetDigest() []byte {
 func (x *Credential) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Credential) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
 	}
 	return false
 }
@@ -369,13 +378,14 @@ var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"u\n" +
+	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\x93\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tamp.v1.RoleR\x04role\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\"h\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"h\n" +
 	"\x17CreateCredentialRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tamp.v1.RoleR\x04role\x12\x16\n" +

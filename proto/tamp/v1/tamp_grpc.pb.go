@@ -84,7 +84,7 @@ type TampClient interface {
 	ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error)
 	ReleaseUnneeded(ctx context.Context, in *ReleaseUnneededRequest, opts ...grpc.CallOption) (*Table, error)
 	SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error)
-	// Succeeds if this very credential exists, so a retry is safe.
+	// Succeeds if this very credential exists, so a retry is safe. If it was suspended, that ends.
 	CreateCredential(ctx context.Context, in *CreateCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	// Succeeds once every shard has the revocation. Until then it holds in those that do; repeat it.
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
@@ -94,7 +94,8 @@ type TampClient interface {
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
-	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost.
+	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
+	// so credentials are suspended.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
@@ -463,7 +464,7 @@ type TampServer interface {
 	ListUnneeded(*ListUnneededRequest, grpc.ServerStreamingServer[Unneeded]) error
 	ReleaseUnneeded(context.Context, *ReleaseUnneededRequest) (*Table, error)
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
-	// Succeeds if this very credential exists, so a retry is safe.
+	// Succeeds if this very credential exists, so a retry is safe. If it was suspended, that ends.
 	CreateCredential(context.Context, *CreateCredentialRequest) (*Credential, error)
 	// Succeeds once every shard has the revocation. Until then it holds in those that do; repeat it.
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
@@ -473,7 +474,8 @@ type TampServer interface {
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
-	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost.
+	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
+	// so credentials are suspended.
 	Override(context.Context, *OverrideRequest) (*NodeStatus, error)
 	Status(context.Context, *StatusRequest) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
