@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -55,14 +56,14 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 }
 
 func BenchmarkDrop(b *testing.B) {
-	for _, what := range []string{"table", "cells of 1000", "cells of 10"} {
+	for _, what := range []string{"table", "cells of 1000", "cells of 10", "cells of 1"} {
 		for _, runs := range []int{10_000, 1_000_000} {
 			for _, held := range []bool{false, true} {
 				b.Run(fmt.Sprintf("%s/%d/backup=%v", what, runs, held), func(b *testing.B) {
 					for range b.N {
 						b.StopTimer()
 						c := newBackedUp()
-						c.fill(runs, map[bool]int{true: 10, false: 1000}[what == "cells of 10"])
+						c.fill(runs, cmp.Or(map[string]int{"cells of 10": 10, "cells of 1": 1}[what], 1000))
 						if held {
 							c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
 						}
