@@ -38,8 +38,7 @@ func (s Snapshots) path(file uint64) string {
 
 // Save durably writes a new file and returns its size.
 func (s Snapshots) Save(file uint64, state io.WriterTo) (uint64, error) {
-	err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return WriteFramed(w, snapshotMagic, state) })
-	if err != nil {
+	if err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return SendSnapshot(w, state) }); err != nil {
 		return 0, err
 	}
 	info, err := s.fs.Stat(s.path(file))
@@ -76,20 +75,14 @@ func decodeSnapshot(r io.Reader, decode Decoder) (state any, err error) {
 	return state, err
 }
 
-// Send copies a file to w, verifying it on the way.
-func (s Snapshots) Send(file uint64, w io.Writer) error {
-	r, err := s.fs.Open(s.path(file), vfs.SequentialReadsOption)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	return ReadFramed(io.TeeReader(r, w), snapshotMagic, func(io.Reader) error { return nil })
-}
+// SendSnapshot writes to w what Save would write to a file.
+func SendSnapshot(w io.Writer, state io.WriterTo) error { return WriteFramed(w, snapshotMagic, state) }
 
-// Receive durably stores what another member's Send wrote as a new file, and decodes it meanwhile.
-func (s Snapshots) Receive(file uint64, r io.Reader, decode Decoder) (state any, err error) {
+// Receive durably stores what another member's SendSnapshot wrote as a new file, and decodes it meanwhile.
+func (s Snapshots) Receive(file uint64, r io.Reader, decode Decoder) (state any, size uint64, err error) {
+	disk := &watchedWriter{}
 	err = writeAtomically(s.fs, s.path(file), func(w io.Writer) error {
-		disk := &watchedWriter{w: w}
+		disk.w = w
 		state, err = decodeSnapshot(io.TeeReader(r, disk), decode)
 		if err != nil && disk.err == nil {
 			return fmt.Errorf("%w: %w", ErrBadSource, err)
@@ -97,24 +90,26 @@ func (s Snapshots) Receive(file uint64, r io.Reader, decode Decoder) (state any,
 		return disk.err
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return state, nil
+	return state, disk.written, nil
 }
 
 type watchedWriter struct {
-	w   io.Writer
-	err error
+	w       io.Writer
+	written uint64
+	err     error
 }
 
 func (w *watchedWriter) Write(p []byte) (n int, err error) {
 	if w.err == nil {
 		n, w.err = w.w.Write(p)
+		w.written += uint64(n)
 	}
 	return n, w.err
 }
 
-// Delete removes a file. Copies that have begun go on.
+// Delete removes a file.
 func (s Snapshots) Delete(file uint64) error { return s.fs.Remove(s.path(file)) }
 
 // KeepOnly removes every other file, finished or not. Nothing may be saved or received meanwhile.

@@ -43,13 +43,15 @@ func TestSnapshotSurvivesAPowerCutAndACopy(t *testing.T) {
 		content, donor, receiver := randomBytes(size), vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		saved, err := snapshotsOn(t, donor).Save(1, bytes.NewReader(content))
 		must(t, err)
-		var sent bytes.Buffer
-		must(t, snapshotsOn(t, donor.CrashClone(vfs.CrashCloneCfg{})).Send(1, &sent))
-		if uint64(sent.Len()) != saved {
-			t.Errorf("saved %d bytes and sent %d", saved, sent.Len())
-		}
-		received, err := snapshotsOn(t, receiver).Receive(2, &sent, decodeBytes)
+		kept, err := snapshotsOn(t, donor.CrashClone(vfs.CrashCloneCfg{})).Load(1, decodeBytes)
 		must(t, err)
+		var sent bytes.Buffer
+		must(t, SendSnapshot(&sent, bytes.NewReader(kept.([]byte))))
+		received, stored, err := snapshotsOn(t, receiver).Receive(2, &sent, decodeBytes)
+		must(t, err)
+		if stored != saved {
+			t.Errorf("saved %d bytes and received %d", saved, stored)
+		}
 		loaded, err := snapshotsOn(t, receiver.CrashClone(vfs.CrashCloneCfg{})).Load(2, decodeBytes)
 		must(t, err)
 		if !bytes.Equal(received.([]byte), content) || !bytes.Equal(loaded.([]byte), content) {
@@ -80,10 +82,9 @@ func TestAnyDamageToASnapshotIsCorruption(t *testing.T) {
 		s := snapshotsOn(t, disk)
 		writeFile(t, disk, s.path(1), file)
 		_, loadErr := s.Load(1, lazy)
-		sendErr := s.Send(1, io.Discard)
-		_, receiveErr := s.Receive(2, bytes.NewReader(file), lazy)
-		if !errors.Is(loadErr, ErrCorrupt) || !errors.Is(sendErr, ErrCorrupt) || !errors.Is(receiveErr, ErrBadSource) {
-			t.Fatalf("damage %d: load %v, send %v, receive %v", i, loadErr, sendErr, receiveErr)
+		_, _, receiveErr := s.Receive(2, bytes.NewReader(file), lazy)
+		if !errors.Is(loadErr, ErrCorrupt) || !errors.Is(receiveErr, ErrBadSource) {
+			t.Fatalf("damage %d: load %v, receive %v", i, loadErr, receiveErr)
 		}
 		if names, _ := disk.List(s.dir); len(names) != 1 {
 			t.Fatalf("damage %d: a failed copy left %v", i, names)
@@ -106,7 +107,7 @@ func TestFullDiskFailsASnapshotAndIsNotBlamedOnTheDonor(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync} {
 		s := snapshotsOn(t, failing(vfs.NewMem(), &full, kind, partialSuffix))
 		_, saveErr := s.Save(1, bytes.NewReader([]byte("state")))
-		_, receiveErr := s.Receive(2, bytes.NewReader(framed(t, []byte("state"))), decodeBytes)
+		_, _, receiveErr := s.Receive(2, bytes.NewReader(framed(t, []byte("state"))), decodeBytes)
 		if !errors.Is(saveErr, syscall.ENOSPC) || !errors.Is(receiveErr, syscall.ENOSPC) || errors.Is(receiveErr, ErrBadSource) {
 			t.Errorf("operation %v: save %v, receive %v", kind, saveErr, receiveErr)
 		}

@@ -130,12 +130,20 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 }
 
 // FetchSnapshot implements replica.Env.
-func (h *shardHost) FetchSnapshot(from, source, file uint64) {
+func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
+	// The replica has given up any earlier one, which would only compete with this.
+	h.stopFetch()
+	ctx, stop := context.WithCancel(h.node.ctx)
+	h.stopFetch = stop
 	h.disk.Go(func() {
+		defer stop()
 		start := time.Now()
+		var snapshot *wire.Snapshot
 		var state any
-		err := h.member.transport.CopySnapshot(h.node.ctx, from, h.id, source, func(r io.Reader) (err error) {
-			if state, err = h.snapshots.Receive(file, r, h.decode); err != nil && !errors.Is(err, logstore.ErrBadSource) {
+		err := h.member.transport.CopySnapshot(ctx, from, h.id, ticket, func(lent *wire.Snapshot, r io.Reader) (err error) {
+			if state, lent.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
+				snapshot = lent
+			} else if !errors.Is(err, logstore.ErrBadSource) {
 				h.node.fail(h.node.diskFault("store a snapshot", err))
 			}
 			return err
@@ -147,9 +155,9 @@ func (h *shardHost) FetchSnapshot(from, source, file uint64) {
 			h.logger.Warn("could not copy a snapshot; will try again", "from", h.member.name(from), "cause", err)
 			time.Sleep(failedCopyPause - time.Since(start))
 		default:
-			h.logger.Info("copied a snapshot", "from", h.member.name(from), "took", time.Since(start))
+			h.logger.Info("copied a snapshot", "from", h.member.name(from), "bytes", snapshot.GetBytes(), "took", time.Since(start))
 		}
-		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFetched(now, file, state, err) })
+		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFetched(now, file, snapshot, state) })
 	})
 }
 

@@ -126,6 +126,27 @@ func TestLaggingAndWipedReplicasCatchUpFromASnapshot(t *testing.T) {
 	}
 }
 
+func TestReplicasCatchUpFromIdleDonorsWhoseSnapshotsAreDamaged(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3).snapshotting().found()
+	c.write(c.nodes[0], 1)
+	c.check(c.nodes...)
+	for _, stop := range []func(*testNode){func(n *testNode) { c.crash(n) }, c.wipe} {
+		leader, others := c.roles()
+		stop(others[0])
+		c.writeUntilSnapshots(leader, 4)
+		c.check(leader, others[1])
+		for _, donor := range []*testNode{leader, others[1]} {
+			// While there are two, the older is about to be deleted.
+			c.eventually("a donor has one snapshot, and it is damaged", func() bool {
+				paths, _ := filepath.Glob(filepath.Join(donor.cfg.DataDir, "shard-0/*.snapshot*"))
+				return len(paths) == 1 && os.Truncate(paths[0], 10) == nil
+			})
+		}
+		c.start(others[0])
+		c.check(others[0])
+	}
+}
+
 // Two members acknowledge a write, one of them forgets it, and the other goes away.
 // Plain Raft would let the forgetful one and the third carry on without the write.
 func TestForgetfulReplicaWaitsForTheOneThatRemembers(t *testing.T) {

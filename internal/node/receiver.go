@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -44,16 +45,24 @@ func (m *member) deliverReport(from uint64, r *wire.Report) {
 	}
 }
 
-func (r receiver) CopySnapshot(shard uint32, file uint64, w io.Writer) error {
+func (r receiver) Lend(ctx context.Context, shard uint32, ticket uint64) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
 	h, err := r.hosting(shard)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	err = h.snapshots.Send(file, w)
-	if errors.Is(err, logstore.ErrCorrupt) {
-		h.logger.Error("a snapshot has been damaged on disk; check the disk", "cause", err)
+	var state io.WriterTo
+	err = h.await(ctx, func(now time.Duration, c *call) {
+		h.shard.Replica().Lend(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
+			if c.claim() {
+				snapshot, state = at, frozen
+				c.done <- nil
+			}
+		})
+	})
+	if err == nil && state == nil {
+		err = errors.New("it has restarted or entered a new term since it offered")
 	}
-	return err
+	return snapshot, func(w io.Writer) error { return logstore.SendSnapshot(w, state) }, err
 }
 
 // Founded relies on a shard starting only after all its members have answered, which they do only after init.

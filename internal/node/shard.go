@@ -41,15 +41,17 @@ type shardHost struct {
 	stalledRetentions atomic.Uint64
 
 	// Only the shard's goroutine uses these.
-	shard    *shard.Shard
-	narrator narrator
-	rates    rates
+	shard     *shard.Shard
+	narrator  narrator
+	rates     rates
+	stopFetch func()
 }
 
 func newShardHost(n *Node, m *member, id uint32) *shardHost {
 	h := &shardHost{
 		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
 		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), writes: make(chan *replica.Write, 1), loaded: make(chan struct{}),
+		stopFetch: func() {},
 	}
 	h.standIn = newStandIn(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
 	h.narrator = narrator{logger: h.logger, member: m}

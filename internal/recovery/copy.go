@@ -13,16 +13,17 @@ type Copy struct {
 	Start   Position
 	Entries []*wire.LogEntry
 	// Whole says that none of the member's own log stays. Start is then the end of the donor's
-	// Snapshot, or zero if that is nil. Otherwise Start is in the member's own log.
-	Whole    bool
-	Snapshot *wire.Snapshot
+	// state, or zero if the donor has its log from the beginning. Otherwise Start is in the member's own log.
+	Whole bool
+	// Loan is set while the donor's state is awaited. Nothing is requested until StartFrom.
+	Loan *wire.Loan
 
 	commit  Position
 	request uint64
 }
 
 // NewCopy starts from the member's last entry. Should the donor lack that, it falls back to the
-// last committed entry, and then to the donor's snapshot.
+// last committed entry, and then to the donor's state.
 func NewCopy(proof Proof, last, commit Position, random uint64) *Copy {
 	return &Copy{Proof: proof, Start: last, commit: commit, request: random}
 }
@@ -36,7 +37,7 @@ func (c *Copy) End() Position {
 }
 
 // Done reports whether the entries are all here.
-func (c *Copy) Done() bool { return c.End().Covers(c.Target) }
+func (c *Copy) Done() bool { return c.Loan == nil && c.End().Covers(c.Target) }
 
 // Request returns the next request to the donor. It may be sent many times.
 func (c *Copy) Request() *wire.Fetch { return &wire.Fetch{Id: c.request, After: c.End().Wire()} }
@@ -59,7 +60,10 @@ func (c *Copy) Add(f *wire.Fetched) bool {
 	case c.Start != c.commit:
 		c.Start = c.commit
 	default:
-		c.Whole, c.Snapshot, c.Start = true, f.GetSnapshot(), PositionOf(f.GetSnapshot())
+		c.Whole, c.Loan, c.Start = true, f.GetLoan(), Position{}
 	}
 	return true
 }
+
+// StartFrom says where the donor's state ends, once it has arrived.
+func (c *Copy) StartFrom(end Position) { c.Start, c.Loan = end, nil }

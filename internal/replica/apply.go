@@ -78,6 +78,7 @@ func (r *Replica) Apply() bool {
 		r.takeLead()
 	}
 	r.saveSnapshotIfDue()
+	lending := r.lend()
 	// A group of one confirms at once, and no later event would bring the driver back for it.
 	r.askForReads()
 	if a.era == recovery.Era(r.log.term) {
@@ -86,7 +87,7 @@ func (r *Replica) Apply() bool {
 		// The state may have lost changes, and does not say so yet.
 		r.reads.finish(0)
 	}
-	return a.index < r.log.commit
+	return lending || a.index < r.log.commit
 }
 
 func (r *Replica) applyNext() {

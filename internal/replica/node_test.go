@@ -39,7 +39,6 @@ type fakeDisk struct {
 	state   *wire.DiskState
 	entries []*wire.LogEntry
 	files   map[uint64]toyState
-	rotten  uint64
 }
 
 func (d fakeDisk) clone() fakeDisk {
@@ -230,17 +229,25 @@ func (n *node) SaveSnapshot(file uint64, state io.WriterTo) {
 	})
 }
 
-func (n *node) FetchSnapshot(from, source, file uint64) {
+func (n *node) FetchSnapshot(from, ticket, file uint64) {
 	w, donor := n.world, n.world.nodes[from-1]
-	state, ok := donor.disk.files[source]
-	n.onDisk(w.about(w.snapshotTime)+w.fetchTime, func() {
-		if !ok || source == donor.disk.rotten || !donor.up() || w.cut[from][n.id] || w.cut[n.id][from] {
-			n.replica.SnapshotFetched(w.now, file, nil, errors.New("the copy broke off"))
+	var snapshot *wire.Snapshot
+	var state io.WriterTo
+	took := w.about(w.snapshotTime)
+	w.after(took/2, func() {
+		donor.deliver(func() {
+			donor.replica.Lend(w.now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) { snapshot, state = at, frozen })
+		})
+	})
+	n.onDisk(took+w.fetchTime, func() {
+		if state == nil || !donor.up() || w.cut[from][n.id] || w.cut[n.id][from] {
+			n.replica.SnapshotFetched(w.now, file, nil, nil)
 			return
 		}
 		w.tally.fetches++
-		n.disk.addFile(file, state)
-		n.replica.SnapshotFetched(w.now, file, state, nil)
+		snapshot.Bytes = 32 + w.snapshotExtraSize
+		n.disk.addFile(file, state.(toyState))
+		n.replica.SnapshotFetched(w.now, file, snapshot, state)
 	})
 }
 

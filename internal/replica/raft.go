@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/tamp/internal/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -173,7 +174,7 @@ func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
 		Entries: entriesToWire(m.GetEntries()), Context: m.GetContext(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
 	}
 	if m.GetType() == pb.MsgSnap {
-		out.Snapshot, out.Index = r.log.snapshot, r.log.base.Index
+		out.Snapshot, out.Loan, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.loan(), r.log.base.Index
 		r.peer(m.GetTo()).offeredAt = r.ticks
 	}
 	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: out}}

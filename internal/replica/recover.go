@@ -70,7 +70,7 @@ func (r *Replica) tickRecovery() {
 		if r.census != nil && r.ticks%resendTicks == 0 {
 			r.sendHellos()
 		}
-	case c.Done():
+	case c.Loan != nil: // The fetch has its own patience.
 	case r.ticks-c.heardAt >= donorTicks:
 		r.abandonCopy()
 	case r.ticks-c.askedAt >= c.wait:
@@ -128,10 +128,11 @@ func (r *Replica) beginCopy(proof recovery.Proof) {
 
 func (r *Replica) continueCopy() {
 	r.copying.heardAt = r.ticks
-	if !r.copying.Done() {
+	if r.copying.Done() {
+		r.finishCopy()
+	} else {
 		r.askDonor(resendTicks)
 	}
-	r.finishCopyIfDone()
 }
 
 func (r *Replica) askDonor(wait uint64) {
@@ -147,9 +148,9 @@ func (r *Replica) receiveFetch(p *peer, m *wire.Fetch) {
 	if answer.GetFound() {
 		answer.Entries = entriesToWire(r.log.after(after.Index, maxMessageBytes))
 		r.hold(p, after.Index)
-	} else {
-		answer.Snapshot = r.log.snapshot
-		r.hold(p, r.log.snapshot.GetIndex())
+	} else if r.log.snapshot != nil {
+		answer.Loan = r.loan()
+		r.hold(p, answer.GetLoan().GetIndex())
 	}
 	r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetched{Fetched: answer}})
 }
@@ -161,10 +162,9 @@ func (r *Replica) receiveFetched(p *peer, m *wire.Fetched) {
 	case !c.Expects(p.id, m):
 	case !c.Add(m):
 		r.abandonCopy()
+	case c.Loan != nil:
+		r.fetchSnapshot(p, c.Loan)
 	default:
-		if c.Snapshot != nil && r.snapshots.fetch == nil {
-			r.fetchSnapshot(p, c.Snapshot)
-		}
 		r.continueCopy()
 	}
 }
@@ -180,13 +180,10 @@ func (r *Replica) abandonCopy() {
 	}
 }
 
-// finishCopyIfDone stores the copied log, the highest term seen and a spent vote, in one write.
-func (r *Replica) finishCopyIfDone() {
-	c, f := r.copying, r.snapshots.fetch
-	if c == nil || !c.Done() || f != nil && !f.arrived {
-		return
-	}
-	if f != nil {
+// finishCopy stores the copied log, the highest term seen and a spent vote, in one write.
+func (r *Replica) finishCopy() {
+	c := r.copying
+	if r.snapshots.fetch != nil {
 		r.installFetched()
 	} else if c.Whole {
 		r.replaceLog(nil, nil)

@@ -144,7 +144,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	case *wire.ReplicaMessage_Fetched:
 		r.receiveFetched(p, body.Fetched)
 	case *wire.ReplicaMessage_Hold:
-		r.receiveHold(p, body.Hold)
+		r.hold(p, body.Hold.GetIndex())
 	case *wire.ReplicaMessage_Resign:
 		r.receiveResign(p, body.Resign)
 	}

@@ -62,15 +62,25 @@ func TestAChangeOfLeaderWastesNoCopiedSnapshot(t *testing.T) {
 	w.require(t, w.progresses(20*time.Second) && w.leader() != old && w.tally.fetches == 1, "the copy was repeated")
 }
 
-func TestADamagedSnapshotIsReplacedOnAnIdleDonor(t *testing.T) {
-	w := running(t, 1, 3)
-	n := fallBehind(w)
-	w.writing = 0
-	w.run(time.Second)
-	donor := w.leader()
-	donor.disk.rotten = donor.disk.state.GetSnapshot().GetFile()
-	n.start()
-	w.require(t, w.runUntil(10*time.Second, func() bool { return n.machine.state == donor.machine.state }), "the member did not catch up")
+func TestACopyIsOfTheDonorsPresentState(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"intact": func(*node) {},
+		"wiped":  func(n *node) { n.loseDisk(fakeDisk{}) },
+	} {
+		w := running(t, 1, 3)
+		n := fallBehind(w)
+		harm(n)
+		w.writing = 0
+		w.run(time.Second)
+		donor := w.leader()
+		applied := donor.replica.Status().Applied
+		w.require(t, donor.disk.state.GetSnapshot().GetIndex() < applied, "the donor has just saved, so this shows nothing")
+		n.start()
+		w.require(t, w.runUntil(10*time.Second, func() bool {
+			return n.machine.state == donor.machine.state && n.disk.state.GetSnapshot().GetIndex() == applied
+		}),
+			"the "+name+" member did not store the present state")
+	}
 }
 
 func TestARestartAfterTruncationGoesOnFromTheSnapshot(t *testing.T) {

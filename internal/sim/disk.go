@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/replica"
 	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A disk is what one replica has synced, and its sync marker.
@@ -117,6 +117,9 @@ func (h *host) Write(write *replica.Write) {
 	})
 }
 
+// copyPatience is the transport's.
+const copyPatience = 5 * time.Second
+
 // SaveSnapshot implements replica.Env. It writes later, to show a frozen state that still changes.
 func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.disk.files[file] = []byte("unfinished")
@@ -137,30 +140,46 @@ func (w *world) bytesOf(state io.WriterTo) []byte {
 	return data.Bytes()
 }
 
-// FetchSnapshot implements replica.Env.
-func (h *host) FetchSnapshot(from, source, file uint64) {
-	finish := func(state any, err error) {
-		h.shard.Replica().SnapshotFetched(h.clock(), file, state, err)
+// FetchSnapshot implements replica.Env. Like SaveSnapshot, it writes the frozen state later.
+func (h *host) FetchSnapshot(from, ticket, file uint64) {
+	finish := func(snapshot *wire.Snapshot, state any) {
+		h.shard.Replica().SnapshotFetched(h.clock(), file, snapshot, state)
 		h.wake(&h.loop)
 	}
-	h.after(h.latency(), func() {
-		donor := h.world.node(from)
-		data := donor.disks[h.group.id].files[source]
-		if data == nil || donor.server == nil || !h.connected(from, h.node.id) || h.net.storms > 0 && h.oneIn(3) {
+	type lent struct {
+		snapshot *wire.Snapshot
+		state    io.WriterTo
+	}
+	reply := once(h.process, copyPatience, func(l *lent) {
+		if l == nil || l.state == nil || !h.connected(from, h.node.id) || h.net.storms > 0 && h.oneIn(3) {
 			h.reach("snapshot copy failed")
-			h.after(h.between(0, 500*ms), func() { finish(nil, errors.New("the copy failed")) })
+			h.after(h.between(0, 500*ms), func() { finish(nil, nil) })
 			return
 		}
 		h.disk.files[file] = []byte("unfinished")
 		h.after(h.diskTime()+h.between(0, pick(h.world, 20*ms, 300*ms)), func() {
 			h.reach("snapshot copied")
+			data := h.bytesOf(l.state)
 			state, err := shard.Decode(bytes.NewReader(data))
 			if err != nil {
 				h.fail("%v copied a snapshot that does not load: %w", h, err)
 				return
 			}
-			h.disk.files[file] = data
-			finish(state, nil)
+			h.disk.files[file], l.snapshot.Bytes = data, uint64(len(data))
+			finish(l.snapshot, state)
+		})
+	})
+	// Any boot of the donor may get the request, and long after its offer.
+	h.after(h.latency()+h.between(0, pick(h.world, 0, 0, 0, time.Second)), func() {
+		s := h.world.node(from).server
+		if s == nil {
+			reply(nil)
+			return
+		}
+		donor := s.hosts[h.group.id]
+		donor.after(0, func() {
+			donor.shard.Replica().Lend(donor.clock(), ticket, func(snapshot *wire.Snapshot, state io.WriterTo) { reply(&lent{snapshot, state}) })
+			donor.wake(&donor.loop)
 		})
 	})
 	h.trip("copy")

@@ -21,8 +21,8 @@ const (
 	joinTimeout  = time.Second
 )
 
-// CopySnapshot streams a member's snapshot file to consume, over a connection of its own.
-func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32, file uint64, consume func(io.Reader) error) error {
+// CopySnapshot streams the state that a member lends to consume, over a connection of its own.
+func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32, ticket uint64, consume func(*wire.Snapshot, io.Reader) error) error {
 	p := t.peers[from]
 	if p == nil {
 		return fmt.Errorf("member %d is not a peer", from)
@@ -36,11 +36,18 @@ func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32,
 	defer cancel()
 	stall := time.AfterFunc(copyPatience, cancel)
 	defer stall.Stop()
-	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, &wire.CopySnapshotRequest{Greeting: p.greeting, Shard: shard, File: file})
+	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, &wire.CopySnapshotRequest{Greeting: p.greeting, Shard: shard, Ticket: ticket})
 	if err != nil {
 		return err
 	}
-	return consume(&chunkReader{stream: stream, stall: stall})
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if first.GetSnapshot() == nil {
+		return errors.New("the donor did not say where its state ends")
+	}
+	return consume(first.GetSnapshot(), &chunkReader{stream: stream, stall: stall})
 }
 
 type chunkReader struct {
@@ -72,10 +79,14 @@ func (s *Service) CopySnapshot(request *wire.CopySnapshotRequest, stream wire.Pe
 	if err := s.check(request.Greeting); err != nil {
 		return err
 	}
-	if err := s.receiver.CopySnapshot(request.Shard, request.File, chunkWriter{stream}); err != nil {
-		return status.Errorf(codes.Unavailable, "the donor cannot send its snapshot: %v", err)
+	snapshot, write, err := s.receiver.Lend(stream.Context(), request.Shard, request.Ticket)
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "the donor cannot lend its state: %v", err)
 	}
-	return nil
+	if err := stream.Send(&wire.Chunk{Snapshot: snapshot}); err != nil {
+		return err
+	}
+	return write(chunkWriter{stream})
 }
 
 type chunkWriter struct{ stream wire.Peer_CopySnapshotServer }

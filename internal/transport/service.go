@@ -23,8 +23,8 @@ type Receiver interface {
 	Greeted(from uint64)
 	// Deliver must not block.
 	Deliver(from uint64, parcel *wire.Parcel)
-	// CopySnapshot writes a snapshot file to w.
-	CopySnapshot(shard uint32, file uint64, w io.Writer) error
+	// Lend freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
+	Lend(ctx context.Context, shard uint32, ticket uint64) (*wire.Snapshot, func(io.Writer) error, error)
 	// Founded reports whether init is known to have reached a member.
 	Founded(member uint64) bool
 }

@@ -45,12 +45,14 @@ func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	}
 }
 
-func (f *far) CopySnapshot(_ uint32, file uint64, w io.Writer) error {
-	if file != 1 {
-		return errors.New("no such file")
+func (f *far) Lend(_ context.Context, _ uint32, ticket uint64) (*wire.Snapshot, func(io.Writer) error, error) {
+	if ticket != 1 {
+		return nil, nil, errors.New("no such ticket")
 	}
-	_, err := w.Write(f.snapshot)
-	return err
+	return &wire.Snapshot{Index: 7}, func(w io.Writer) error {
+		_, err := w.Write(f.snapshot)
+		return err
+	}, nil
 }
 
 func startFar(t testing.TB) *far {
@@ -219,7 +221,10 @@ func TestSnapshotIsCopiedWholeOrFails(t *testing.T) {
 	f := startFar(t)
 	near := f.connect(t)
 	var copied []byte
-	consume := func(r io.Reader) (err error) {
+	consume := func(snapshot *wire.Snapshot, r io.Reader) (err error) {
+		if snapshot.GetIndex() != 7 {
+			t.Errorf("the state is said to end at %v", snapshot)
+		}
 		copied, err = io.ReadAll(r)
 		return err
 	}
@@ -227,7 +232,7 @@ func TestSnapshotIsCopiedWholeOrFails(t *testing.T) {
 		t.Errorf("copied %d of %d bytes, error %v", len(copied), len(f.snapshot), err)
 	}
 	if err := near.CopySnapshot(t.Context(), 2, 0, 2, consume); err == nil {
-		t.Error("copied a missing file")
+		t.Error("copied without a ticket")
 	}
 }
 

@@ -672,7 +672,7 @@ func (*ReplicaMessage_Hold) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Resign) isReplicaMessage_Body() {}
 
-// The fields of a raftpb.Message that travel, with a snapshot's description in place of its data.
+// The fields of a raftpb.Message that travel, with a loan in place of a snapshot's data.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -684,8 +684,9 @@ type RaftMessage struct {
 	Reject     bool                   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
-	// With a snapshot, index is where the sender's log in memory starts.
-	Snapshot      *Snapshot `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// With these two, index is where the sender's log in memory starts.
+	Snapshot      *Position `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Loan          *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,11 +784,73 @@ func (x *RaftMessage) GetContext() []byte {
 	return nil
 }
 
-func (x *RaftMessage) GetSnapshot() *Snapshot {
+func (x *RaftMessage) GetSnapshot() *Position {
 	if x != nil {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+// Invites a member to copy the sender's state, which is frozen only when the copy begins.
+type Loan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Good until the sender restarts or its term changes.
+	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The state will include this entry.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Loan) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Loan) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // From a recovering member: refuse my earlier lives and say what you hold.
@@ -799,7 +862,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +874,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +887,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 // The reply to a Hello. All of it is on the sender's disk.
@@ -844,7 +907,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +919,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +932,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -926,7 +989,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1001,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1014,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -975,15 +1038,15 @@ type Fetched struct {
 	// Whether the sender's log holds the position.
 	Found   bool        `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
 	Entries []*LogEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// If it does not: where the sender's log starts. Unset means at the very beginning.
-	Snapshot      *Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// If it does not. Unset means that the sender's log starts at the very beginning.
+	Loan          *Loan `protobuf:"bytes,5,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1058,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1071,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetched) GetId() uint64 {
@@ -1039,26 +1102,24 @@ func (x *Fetched) GetEntries() []*LogEntry {
 	return nil
 }
 
-func (x *Fetched) GetSnapshot() *Snapshot {
+func (x *Fetched) GetLoan() *Loan {
 	if x != nil {
-		return x.Snapshot
+		return x.Loan
 	}
 	return nil
 }
 
 // From a member that is copying a snapshot: keep the entries after this index a little longer.
 type Hold struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// If set, the copy of this file of the receiver's has failed.
-	FailedFile    uint64 `protobuf:"fixed64,2,opt,name=failed_file,json=failedFile,proto3" json:"failed_file,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1131,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,19 +1144,12 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
-	}
-	return 0
-}
-
-func (x *Hold) GetFailedFile() uint64 {
-	if x != nil {
-		return x.FailedFile
 	}
 	return 0
 }
@@ -1110,7 +1164,7 @@ type Resign struct {
 
 func (x *Resign) Reset() {
 	*x = Resign{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1176,7 @@ func (x *Resign) String() string {
 func (*Resign) ProtoMessage() {}
 
 func (x *Resign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1189,7 @@ func (x *Resign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resign.ProtoReflect.Descriptor instead.
 func (*Resign) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resign) GetTerm() uint64 {
@@ -1193,7 +1247,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplayingB\x06\n" +
-	"\x04body\"\xb1\x02\n" +
+	"\x04body\"\xd6\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1206,7 +1260,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x12/\n" +
 	"\bsnapshot\x18\n" +
-	" \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"\a\n" +
+	" \x01(\v2\x13.tamp.wire.PositionR\bsnapshot\x12#\n" +
+	"\x04loan\x18\v \x01(\v2\x0f.tamp.wire.LoanR\x04loan\"4\n" +
+	"\x04Loan\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\a\n" +
 	"\x05Hello\"\xe4\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
@@ -1217,17 +1275,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\boverride\x18\x06 \x01(\bR\boverride\"B\n" +
 	"\x05Fetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
-	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\xa3\x01\n" +
+	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\x97\x01\n" +
 	"\aFetched\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\bR\x05found\x12-\n" +
-	"\aentries\x18\x04 \x03(\v2\x13.tamp.wire.LogEntryR\aentries\x12/\n" +
-	"\bsnapshot\x18\x05 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"=\n" +
+	"\aentries\x18\x04 \x03(\v2\x13.tamp.wire.LogEntryR\aentries\x12#\n" +
+	"\x04loan\x18\x05 \x01(\v2\x0f.tamp.wire.LoanR\x04loan\"\x1c\n" +
 	"\x04Hold\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
-	"\vfailed_file\x18\x02 \x01(\x06R\n" +
-	"failedFile\"\x1c\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term*Q\n" +
 	"\x06Origin\x12\x10\n" +
@@ -1250,7 +1306,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(Origin)(0),            // 0: tamp.wire.Origin
 	(*LogEntry)(nil),       // 1: tamp.wire.LogEntry
@@ -1261,12 +1317,13 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*SyncMarker)(nil),     // 6: tamp.wire.SyncMarker
 	(*ReplicaMessage)(nil), // 7: tamp.wire.ReplicaMessage
 	(*RaftMessage)(nil),    // 8: tamp.wire.RaftMessage
-	(*Hello)(nil),          // 9: tamp.wire.Hello
-	(*Standing)(nil),       // 10: tamp.wire.Standing
-	(*Fetch)(nil),          // 11: tamp.wire.Fetch
-	(*Fetched)(nil),        // 12: tamp.wire.Fetched
-	(*Hold)(nil),           // 13: tamp.wire.Hold
-	(*Resign)(nil),         // 14: tamp.wire.Resign
+	(*Loan)(nil),           // 9: tamp.wire.Loan
+	(*Hello)(nil),          // 10: tamp.wire.Hello
+	(*Standing)(nil),       // 11: tamp.wire.Standing
+	(*Fetch)(nil),          // 12: tamp.wire.Fetch
+	(*Fetched)(nil),        // 13: tamp.wire.Fetched
+	(*Hold)(nil),           // 14: tamp.wire.Hold
+	(*Resign)(nil),         // 15: tamp.wire.Resign
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	3,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
@@ -1277,26 +1334,27 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 5: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Life
 	4,  // 6: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Life
 	8,  // 7: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	9,  // 8: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	10, // 9: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	11, // 10: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	12, // 11: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	13, // 12: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	14, // 13: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	10, // 8: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	11, // 9: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	12, // 10: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	13, // 11: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	14, // 12: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	15, // 13: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
 	1,  // 14: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 15: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Snapshot
-	2,  // 16: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	0,  // 17: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	4,  // 18: tamp.wire.Standing.lives:type_name -> tamp.wire.Life
-	2,  // 19: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	2,  // 20: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	1,  // 21: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	3,  // 22: tamp.wire.Fetched.snapshot:type_name -> tamp.wire.Snapshot
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 15: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	9,  // 16: tamp.wire.RaftMessage.loan:type_name -> tamp.wire.Loan
+	2,  // 17: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	0,  // 18: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	4,  // 19: tamp.wire.Standing.lives:type_name -> tamp.wire.Life
+	2,  // 20: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	2,  // 21: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	1,  // 22: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	9,  // 23: tamp.wire.Fetched.loan:type_name -> tamp.wire.Loan
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1319,7 +1377,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

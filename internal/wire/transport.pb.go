@@ -316,10 +316,11 @@ func (x *Receipt) GetMoves() []*Move {
 }
 
 type CopySnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Greeting      *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	File          uint64                 `protobuf:"fixed64,3,opt,name=file,proto3" json:"file,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Greeting *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Of a Loan.
+	Ticket        uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,16 +369,18 @@ func (x *CopySnapshotRequest) GetShard() uint32 {
 	return 0
 }
 
-func (x *CopySnapshotRequest) GetFile() uint64 {
+func (x *CopySnapshotRequest) GetTicket() uint64 {
 	if x != nil {
-		return x.File
+		return x.Ticket
 	}
 	return 0
 }
 
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The first chunk has only this.
+	Snapshot      *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +418,13 @@ func (*Chunk) Descriptor() ([]byte, []int) {
 func (x *Chunk) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Chunk) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -678,13 +688,14 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +
 	"\aReceipt\x12%\n" +
-	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"p\n" +
+	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"t\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\x06R\x04file\"\x1b\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\"L\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"!\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12/\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"!\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x8b\x01\n" +
 	"\fJoinResponse\x12*\n" +
@@ -737,7 +748,8 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*Forward)(nil),             // 11: tamp.wire.Forward
 	(*Report)(nil),              // 12: tamp.wire.Report
 	(*ReplicaMessage)(nil),      // 13: tamp.wire.ReplicaMessage
-	(*v1.Genesis)(nil),          // 14: tamp.v1.Genesis
+	(*Snapshot)(nil),            // 14: tamp.wire.Snapshot
+	(*v1.Genesis)(nil),          // 15: tamp.v1.Genesis
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
 	10, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
@@ -749,21 +761,22 @@ var file_internal_wire_transport_proto_depIdxs = []int32{
 	13, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
 	10, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
 	1,  // 8: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	14, // 9: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	10, // 10: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	14, // 11: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	10, // 12: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	2,  // 13: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	5,  // 14: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	7,  // 15: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	4,  // 16: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	6,  // 17: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	8,  // 18: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
+	15, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	10, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	15, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	10, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	2,  // 14: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	5,  // 15: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	7,  // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	4,  // 17: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	6,  // 18: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	8,  // 19: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }

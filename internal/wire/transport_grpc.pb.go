@@ -32,7 +32,7 @@ const (
 type PeerClient interface {
 	// Carries messages one way. The first parcel holds only a greeting, and its receipt accepts the stream.
 	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Parcel, Receipt], error)
-	// Streams a snapshot file as it is on disk.
+	// Streams a snapshot file that the donor makes from its memory.
 	CopySnapshot(ctx context.Context, in *CopySnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// Tells a member with an empty disk which cluster it belongs to.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
@@ -96,7 +96,7 @@ func (c *peerClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.Cal
 type PeerServer interface {
 	// Carries messages one way. The first parcel holds only a greeting, and its receipt accepts the stream.
 	Carry(grpc.BidiStreamingServer[Parcel, Receipt]) error
-	// Streams a snapshot file as it is on disk.
+	// Streams a snapshot file that the donor makes from its memory.
 	CopySnapshot(*CopySnapshotRequest, grpc.ServerStreamingServer[Chunk]) error
 	// Tells a member with an empty disk which cluster it belongs to.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
