@@ -21,6 +21,8 @@ const replayingBytes = 4 << 20
 // applier is the machine's place in the log.
 type applier struct {
 	index uint64
+	// booted is the commit index that the disk held at boot.
+	booted uint64
 	// era is that of the last override entry applied.
 	era uint64
 	// leading is the term given to Lead, until Follow.
@@ -44,9 +46,10 @@ func (r *Replica) propose(data []byte) bool {
 	return err == nil
 }
 
-func (r *Replica) replaying() bool {
-	a, last := &r.applier, r.log.last().Index
-	return a.restoring || (a.index < last && r.log.bytesThrough(last)-r.log.bytesThrough(a.index) > replayingBytes)
+// replaying reports whether the machine is far from an index.
+func (r *Replica) replaying(to uint64) bool {
+	a := &r.applier
+	return a.restoring || (a.index < to && r.log.bytesThrough(to)-r.log.bytesThrough(a.index) > replayingBytes)
 }
 
 func (r *Replica) machineLeads() bool { return r.leads() && r.applier.leading == r.log.term }

@@ -139,8 +139,9 @@ func (r *Replica) Written(_ time.Duration) {
 }
 
 // backlogged reports whether the disk or the machine is too far behind the commits to take more
-// entries. Entries that are not yet committed have the leader's own limit.
+// entries. Entries that are not yet committed have the leader's own limit. The log that a boot found
+// does not count, or no majority would form before most members had replayed it.
 func (r *Replica) backlogged() bool {
-	done := min(r.disk.synced, r.applier.index)
+	done := min(r.disk.synced, max(r.applier.index, r.applier.booted))
 	return r.log.bytesThrough(r.log.commit)-r.log.bytesThrough(done) > maxBacklogBytes
 }

@@ -92,7 +92,11 @@ func (r *Replica) tickFollower() {
 	}
 }
 
+// campaign waits for a replay to end, so that after a boot the first member that can serve leads.
 func (r *Replica) campaign() {
+	if r.replaying(r.log.commit) {
+		return
+	}
 	r.election.timer = r.between(minRetryTicks, maxRetryTicks)
 	_ = r.raft.Campaign() // It never fails.
 	r.drain()

@@ -123,6 +123,27 @@ func TestLeadershipWaitsForAMemberToApplyWhatItHolds(t *testing.T) {
 	w.require(t, w.longestGap(time.Second) < 100*ms && w.leader() == slow, "the member did not take over once it had caught up")
 }
 
+func TestAfterAPowerCutOneReplayIsEnoughToServe(t *testing.T) {
+	for quick := range 3 {
+		w := newWorld(1, 3)
+		w.floor = 1 << 30
+		w.startAll()
+		w.entryBytes = 1 << 20
+		w.run(10 * time.Second)
+		w.writing, w.entryBytes = 0, 8
+		w.run(time.Second)
+		w.require(t, w.nodes[0].replica.Status().LogBytes > 300<<20, "the log is within what a member may have unapplied")
+		w.powerCut()
+		for i, n := range w.nodes {
+			n.applyStalled = i != quick
+		}
+		w.writing = 1
+		w.startAll()
+		applied := w.lineage(0).count
+		w.require(t, w.runUntil(2*time.Second, func() bool { return w.lineage(0).count > applied }), "the group waits for a slower replay")
+	}
+}
+
 func TestALeaderWithAStalledDiskGoesOnCommittingAndHandsOver(t *testing.T) {
 	w := running(t, 1, 3)
 	old := w.leader()

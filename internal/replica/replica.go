@@ -95,7 +95,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.log.commit = max(r.log.commit, state.GetCommit())
 	r.log.handed = r.log.last().Index
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
-	r.applier.index, r.applier.era = r.log.base.Index, r.log.snapshot.GetEra()
+	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, era: r.log.snapshot.GetEra()}
 	r.reads.batch = r.random.Uint64()
 	if r.log.snapshot != nil {
 		m.Restore(boot.Snapshot)
@@ -210,7 +210,7 @@ func (r *Replica) peer(id uint64) *peer {
 
 // address binds a message to the two lives as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
-	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying()
+	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying(r.log.last().Index)
 	return envelope{to: p.id, message: m}
 }
 

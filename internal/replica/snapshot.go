@@ -89,7 +89,7 @@ func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 	r.snapshots.unwanted = true
 	r.log.reset(s)
 	a := &r.applier
-	a.index, a.era, a.restoring, a.state = s.GetIndex(), s.GetEra(), true, state
+	a.index, a.booted, a.era, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
 }
 
 // truncate frees the entries that the snapshot covers and no live member needs. A few more stay,
