@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,10 +23,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/socket"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -146,7 +149,7 @@ func (config Config) dial(address string) (*node, error) {
 		return nil, errors.New("a node's address is empty: give it as host:port")
 	}
 	options := append([]grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(directSockets{insecure.NewCredentials()}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
@@ -164,6 +167,20 @@ func (config Config) dial(address string) (*node, error) {
 		return nil, fmt.Errorf("address %q: %w", address, err)
 	}
 	return &node{address: address, conn: conn, TampClient: tampv1.NewTampClient(conn)}, nil
+}
+
+// directSockets makes connections [socket.Direct] at their handshake. With a dialer of ours, gRPC would obey no
+// proxy setting and could not set the socket's limit on unacknowledged bytes.
+type directSockets struct {
+	credentials.TransportCredentials
+}
+
+func (d directSockets) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return d.TransportCredentials.ClientHandshake(ctx, authority, socket.Direct(conn))
+}
+
+func (d directSockets) Clone() credentials.TransportCredentials {
+	return directSockets{d.TransportCredentials.Clone()}
 }
 
 // roundPause is how long to hold back after this many failures in a row. Every node gets one prompt try.

@@ -57,7 +57,7 @@ func (c *Credential) dialOptions() []grpc.DialOption {
 	if c == nil {
 		return nil
 	}
-	return []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(c.tls)), grpc.WithPerRPCCredentials(c.bearer)}
+	return []grpc.DialOption{grpc.WithTransportCredentials(directSockets{credentials.NewTLS(c.tls)}), grpc.WithPerRPCCredentials(c.bearer)}
 }
 
 // bearer is a function so that no formatting verb or encoder can reach the secret.

@@ -29,7 +29,7 @@ With three shards every node leads, and exchanges heartbeats and reports with bo
 
 A quiet machine then read 5.7 to 7.4% with three shards. An execution trace showed that we had counted the wrong thing: the process woke only 157 times a second,
 but its threads slept about 1,600 times. Go's monitor thread made half of those. Any system call wakes it, and it then polls every 20 µs until the process is idle.
-A socket of Go's never blocks, so `transport.Direct` reads and writes without telling the scheduler.
+A socket of Go's never blocks, so `socket.Direct` reads and writes without telling the scheduler.
 
 Each row is the busiest coordinator's share of a core, beside the unchanged build in the same runs, on 16 busy cores. Each change was built.
 

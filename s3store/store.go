@@ -22,6 +22,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/quarrystone/tamp/internal/socket"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -65,7 +66,7 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 		bucket: config.GetBucket(),
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			DialContext:         dial,
 			TLSHandshakeTimeout: 10 * time.Second,
 			MaxIdleConnsPerHost: 1024,
 			IdleConnTimeout:     time.Minute,
@@ -91,6 +92,11 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 	// For AWS, minio would otherwise go to a dual-stack host, past the private DNS or the firewall rule of the one that was given.
 	s.core.SetS3EnableDualstack(strings.Contains(endpoint.Hostname(), ".dualstack."))
 	return s, nil
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, address)
+	return socket.Direct(conn), err
 }
 
 // Close ends idle connections. The store can still be used.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/transport"
+	"github.com/quarrystone/tamp/internal/socket"
 )
 
 const (
@@ -35,7 +35,7 @@ func split(l net.Listener, sec security, memberSide, clientSide, httpSide *side,
 		}
 		go func() {
 			var start []byte
-			accepted, member, err := sec.accept(transport.Direct(conn))
+			accepted, member, err := sec.accept(socket.Direct(conn))
 			if err == nil {
 				start, err = greeting(accepted)
 			}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/socket"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -92,7 +93,7 @@ func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 
 func dialDirect(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	return Direct(conn), err
+	return socket.Direct(conn), err
 }
 
 // ServerOptions are what a gRPC server needs to serve peers well.

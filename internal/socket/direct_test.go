@@ -1,4 +1,4 @@
-package transport
+package socket
 
 import (
 	"net"
@@ -14,10 +14,10 @@ func TestADirectConnectionBehavesAsAnyOther(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		defer listener.Close()
-		if near, err = dialDirect(t.Context(), listener.Addr().String()); err != nil {
+		if near, err = net.Dial("tcp", listener.Addr().String()); err != nil {
 			return nil, nil, nil, err
 		}
 		far, err = listener.Accept()
-		return near, Direct(far), func() { _, _ = near.Close(), far.Close() }, err
+		return Direct(near), Direct(far), func() { _, _ = near.Close(), far.Close() }, err
 	})
 }
