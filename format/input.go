@@ -46,19 +46,27 @@ type source struct {
 	distance   *distance
 }
 
+// fetch gets the run's next file from the store, or sets done.
+func (c *cursor) fetch() error {
+	if c.done = len(c.files) == 0; c.done {
+		return nil
+	}
+	began := time.Now()
+	in, err := openObject(c.ctx, c.task, c.files[0])
+	if err != nil {
+		return err
+	}
+	c.distance.saw(time.Since(began))
+	c.in, c.files, c.rows, c.digest = in, c.files[1:], 0, 0
+	return nil
+}
+
 func (c *cursor) next() error {
 	for {
 		if c.in == nil {
-			if c.done = len(c.files) == 0; c.done {
-				return nil
-			}
-			began := time.Now()
-			in, err := openObject(c.ctx, c.task, c.files[0])
-			if err != nil {
+			if err := c.fetch(); err != nil || c.done {
 				return err
 			}
-			c.distance.saw(time.Since(began))
-			c.in, c.files, c.rows, c.digest = in, c.files[1:], 0, 0
 		}
 		more, err := c.read()
 		if err != nil {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -33,22 +34,28 @@ func (d *distance) width() int {
 	return int(min(1+d.shortest.Load()/int64(waitPerOpening), maxOpening))
 }
 
-// start moves each cursor to its first row, width at a time.
+// start moves each cursor to its first row, width at a time. All are fetched before any is read: between
+// waits for the store, a format's code would meet cold caches each time.
 func start(ctx context.Context, cursors []cursor, width int) error {
+	if err := each(ctx, cursors, width, (*cursor).fetch); err != nil {
+		return err
+	}
+	return each(ctx, cursors, width, (*cursor).next)
+}
+
+// each keeps a goroutine for many cursors. With errgroup.SetLimit, each would grow a stack of its own.
+func each(ctx context.Context, cursors []cursor, width int, step func(*cursor) error) error {
 	group, failed := errgroup.WithContext(ctx)
 	var taken atomic.Int64
 	for range min(width, len(cursors)) {
 		group.Go(func() error {
 			for i := taken.Add(1) - 1; int(i) < len(cursors) && failed.Err() == nil; i = taken.Add(1) - 1 {
-				if err := cursors[i].next(); err != nil {
+				if err := step(&cursors[i]); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
