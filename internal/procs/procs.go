@@ -22,12 +22,18 @@ const (
 )
 
 // FitWorker steers GOMAXPROCS until stop is called, for a process that runs up to this many long tasks at
-// once. It never goes above Go's own choice, and does nothing if GOMAXPROCS is set.
+// once. It never goes above Go's own choice, and leaves a GOMAXPROCS that is set. On Linux the process also
+// runs under the policy for batch work.
 func FitWorker(tasks int) (stop func()) {
-	return fit(governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor), crowded: 0.6})
+	undo := runAsBatch()
+	unfit := fit(governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor), crowded: 0.6})
+	return func() {
+		unfit()
+		undo()
+	}
 }
 
-// FitCoordinator is FitWorker for a process that gives up processors only when it is nearly idle. On a
+// FitCoordinator steers GOMAXPROCS for a process that gives up processors only when it is nearly idle. On a
 // starved machine it would otherwise take the little CPU that it gets for all that it needs.
 func FitCoordinator() (stop func()) { return fit(governor{least: 2, crowded: 0.1}) }
 
