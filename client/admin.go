@@ -51,7 +51,7 @@ func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableReque
 	return unary(ctx, c, tampv1.TampClient.AlterTable, request)
 }
 
-// DropTable drops the table with this name and id.
+// DropTable drops the table with this name and id. It is refused while the table's deleting is paused.
 func (c *Client) DropTable(ctx context.Context, table string, id uint64) error {
 	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id})
 }

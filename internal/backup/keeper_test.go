@@ -170,6 +170,7 @@ func TestTwoClustersOfOneBackupLeaveEachOthersFiles(t *testing.T) {
 	r.restore(id, restored)
 
 	// Each cluster is done with one table's file, which the other still needs.
+	r.tamp("resume", tables[0], "--deleting", "--cluster", restored)
 	r.tamp("table", "drop", tables[0], "--yes", "--cluster", restored)
 	r.write(tables[1:], 1)
 	r.awaitMerged(tables[1:])
