@@ -3,6 +3,7 @@
 //	ROOT/backups/ID/shard-K-of-N       one shard's catalog
 //	ROOT/backups/ID/complete           written last and deleted first
 //	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
+//	ROOT/backups/ID/exported           a manifest names its files, so it does not expire
 //
 // A backup's files are held from the log entry at which each shard is frozen, until its objects are gone.
 package backup
@@ -24,6 +25,7 @@ import (
 const (
 	timeLayout     = "20060102T150405.000Z"
 	completeName   = "complete"
+	exportedName   = "exported"
 	restoredPrefix = "restored-"
 )
 
@@ -83,6 +85,7 @@ type Info struct {
 	Bytes  int64
 	// The ids of the clusters that were restored from it.
 	RestoredAs []string
+	Exported   bool
 
 	parts  uint32
 	marked bool
@@ -94,6 +97,9 @@ func (in Info) hasParts() bool { return in.parts > 0 && in.parts == in.Shards }
 // Complete reports whether the backup can be restored.
 func (in Info) Complete() bool { return in.marked && in.hasParts() }
 
+// Claimed reports whether something besides the backup's own cluster needs its files.
+func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported }
+
 // add ignores an object that Tamp did not name.
 func (in *Info) add(name string, object s3store.Entry) {
 	var shard, shards uint32
@@ -101,6 +107,8 @@ func (in *Info) add(name string, object s3store.Entry) {
 	switch cluster, restored := strings.CutPrefix(name, restoredPrefix); {
 	case name == completeName:
 		in.marked = true
+	case name == exportedName:
+		in.Exported = true
 	case restored:
 		in.RestoredAs = append(in.RestoredAs, cluster)
 	case shard < shards && name == partName(shard, shards):
@@ -168,7 +176,7 @@ func (v *Vault) delete(ctx context.Context, paths ...string) error {
 	return nil
 }
 
-// Delete removes a backup, even one that was restored from. Every cluster that holds its files lets
+// Delete removes a backup, even one that is claimed. Every cluster that holds its files lets
 // go of them when it notices.
 func (v *Vault) Delete(ctx context.Context, in Info) error {
 	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
@@ -177,28 +185,33 @@ func (v *Vault) Delete(ctx context.Context, in Info) error {
 	return v.delete(ctx, in.paths...)
 }
 
-// expire removes a backup, and reports whether it is gone. It leaves one that was restored from.
+// expire removes a backup, and reports whether it is gone. It leaves one that is claimed.
 // It unmarks and then looks for a claim, and claim does the reverse, so at most one of the two succeeds.
 func (v *Vault) expire(ctx context.Context, in Info) (gone bool, err error) {
-	if len(in.RestoredAs) > 0 {
+	if in.Claimed() {
 		return false, nil
 	}
 	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
 		return false, err
 	}
-	if in, err = v.Find(ctx, in.ID); err != nil || len(in.RestoredAs) > 0 {
+	if in, err = v.Find(ctx, in.ID); err != nil || in.Claimed() {
 		return false, err
 	}
 	return true, v.delete(ctx, in.paths...)
 }
 
 // claim stops the backup's own cluster, should it still be running, from letting go of its files.
-func (v *Vault) claim(ctx context.Context, id ID, cluster uint64) error {
-	if err := v.mark(ctx, id, fmt.Sprintf("%s%016x", restoredPrefix, cluster)); err != nil {
+func (v *Vault) claim(ctx context.Context, id ID, name string) error {
+	if err := v.mark(ctx, id, name); err != nil {
 		return err
 	}
 	_, err := v.FindComplete(ctx, id)
 	return err
+}
+
+// ClaimForExport keeps a backup, and so its files, until it is deleted.
+func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
+	return v.claim(ctx, id, exportedName)
 }
 
 // FindComplete fails unless the backup can be restored.

@@ -104,7 +104,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 		in := byID[id]
 		delete(byID, id)
 		in.ID = id
-		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || len(in.RestoredAs) > 0
+		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || in.Claimed()
 		switch complete := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE; {
 		case hold.State == wire.BackupState_BACKUP_STATE_RUNNING, exists && !own:
 		case complete && exists && keep > 0:

@@ -109,6 +109,7 @@ type listedBackup struct {
 	Shards     uint32    `json:"shards"`
 	Bytes      int64     `json:"bytes"`
 	RestoredAs []string  `json:"restored_as,omitempty"`
+	Exported   bool      `json:"exported,omitempty"`
 }
 
 func (c *backupListCmd) Run(ctx context.Context, out *console) error {
@@ -123,7 +124,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		return err
 	case c.JSON:
 		for _, in := range infos {
-			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs}))
+			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs, in.Exported}))
 		}
 		return err
 	case len(infos) == 0:
@@ -138,6 +139,9 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		}
 		if len(in.RestoredAs) > 0 {
 			state += ", restored as " + strings.Join(in.RestoredAs, " and ")
+		}
+		if in.Exported {
+			state += ", exported"
 		}
 		g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), state)
 	}
@@ -214,6 +218,7 @@ func missingFiles(s *backup.Survey) error {
 type backupDeleteCmd struct {
 	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
 	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
+	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although its cluster may then delete files that the manifest names."`
 	vaultFlags
 	connectFlags
 }
@@ -238,6 +243,10 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		if len(in.RestoredAs) > 0 && !c.Restored {
 			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
 				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
+		}
+		if in.Exported && !c.Exported {
+			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster from deleting the manifest's files; "+
+				"once nothing reads them, or that cluster can never run again, add --exported", in.ID)
 		}
 	}
 	for _, in := range infos {

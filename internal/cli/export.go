@@ -15,7 +15,7 @@ import (
 type exportCmd struct {
 	Tables   []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
 	Backup   string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
-	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, although this cluster may then delete files that the manifest names."`
+	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, or let the backup expire, although the cluster may then delete files that the manifest names."`
 	vaultFlags
 	connectFlags
 }
@@ -111,10 +111,17 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 			return fmt.Errorf("the manifest is incomplete: the backup has no table %q", name)
 		}
 	}
+	until := "only until it expires"
+	if !c.Unpaused {
+		if err := vault.ClaimForExport(ctx, in.ID); err != nil {
+			return fmt.Errorf("the manifest is incomplete: cannot keep the backup from expiring: %w\nIf nothing will read the files, add --unpaused", err)
+		}
+		until = "until you delete it"
+	}
 	if err := w.Finish(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them only until it expires.\n", plural(files, "file"), plural(len(exported), "table"), in.ID)
+	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID, until)
 	return nil
 }
 
