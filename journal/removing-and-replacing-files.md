@@ -33,3 +33,13 @@ It now takes out 32 KiB of runs at a time, across cells. `BenchmarkDrop`, on a b
 
 It is still linear. Dropping in steps would give up one transaction. Filing the garbage in later entries needs new replicated state, and by the profile would save
 about a quarter: most of the rest is counting what goes and taking it from the tree. Totals in each page would remove the counting, at a cost to every commit. Neither was built.
+
+**One way to change runs** was tried later: each step of a drop called `replaceRuns` once for each of its cells, which saves 35 lines. One run each, with a backup, at a load average of 47:
+
+| A million runs | Its own path | Through `replaceRuns` |
+| --- | --- | --- |
+| Cells of 1,000 | 337 ms | 381 ms |
+| Cells of 10 | 274 ms | 531 ms |
+| Cells of 1 | 268 ms | 1,709 ms |
+
+Merging leaves cells of one run, and 1.7 s costs a leader its term, so the drop keeps its own path. Its steps also number the garbage records, which later entries name: other steps would replay an old log differently.
