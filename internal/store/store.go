@@ -78,11 +78,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := (meta.XattrMeta{}).Test(cfg.Dir); err != nil {
 		return fmt.Errorf("cannot keep objects in %s: %w; choose a folder on ext4, XFS, Btrfs or APFS", cfg.Dir, err)
 	}
-	files, err := posix.New(cfg.Dir, meta.XattrMeta{}, posix.PosixOpts{
+	files, err := posix.New(cfg.Dir, shortAttributes{}, posix.PosixOpts{
 		ValidateBucketNames: true,
 		Concurrency:         maxDiskCalls,
 		IOBufferSize:        64 << 10,
-		ForceNoObjLockFile:  true, // The folder's lock keeps other gateways out.
+		CopyObjectThreshold: 5 << 30, // As in S3. Left at 0, it refuses every copy.
+		ForceNoObjLockFile:  true,    // The folder's lock keeps other gateways out.
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
