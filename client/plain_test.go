@@ -136,7 +136,7 @@ func TestPlainCallLeavesOnlyANodeThatCannotServe(t *testing.T) {
 		takes time.Duration
 	}{
 		"broken":    {(*scripted.Node).Kill, 0},
-		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, time.Second},
+		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, 750 * time.Millisecond},
 		"no leader": {func(n *scripted.Node) { n.State.Store(&tampv1.NodeStatus{}) }, 250 * time.Millisecond},
 		"slow":      {func(*scripted.Node) {}, 20 * time.Second},
 	} {

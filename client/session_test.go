@@ -26,7 +26,7 @@ func TestFailoverDeclinesPollsAndResendsTheRest(t *testing.T) {
 	}{
 		"broken":    {(*scripted.Node).Kill, 0, 0},
 		"elsewhere": {func(n *scripted.Node) { n.Elsewhere.Store(true) }, 0, 250 * time.Millisecond},
-		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, 750 * time.Millisecond, 1100 * time.Millisecond},
+		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, 500 * time.Millisecond, 850 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {

@@ -21,8 +21,9 @@ import (
 const (
 	tick         = 50 * time.Millisecond
 	pingInterval = 250 * time.Millisecond
-	// silenceLimit is how long a node may say nothing.
-	silenceLimit = time.Second
+	// silenceLimit is how long a node may say nothing. A killed node says nothing until the kernel has freed
+	// its memory, which can take a second, and moving on must fit in that second too.
+	silenceLimit = 750 * time.Millisecond
 	// On a slow link a large message looks like silence, so the limit doubles, up to this, while
 	// one node after another falls silent soon after it was reached.
 	maxSilenceLimit = 64 * time.Second
