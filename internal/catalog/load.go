@@ -86,10 +86,14 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 
 	g := &t.garbage
 	g.collected, g.last, g.held = h.GetCollected(), h.GetCollected(), h.GetHeld()
+	c.buf = c.buf[:0]
 	for body := r.item(); len(body) > 0; body = r.item() {
-		c.buf = appendString(c.buf[:0], body)
-		g.append(c.buf)
+		if g.last++; len(c.buf)+len(body) > garbageChunkBytes && len(c.buf) > 0 {
+			g.chunks, c.buf = append(g.chunks, string(c.buf)), c.buf[:0]
+		}
+		c.buf = appendString(c.buf, body)
 	}
+	g.tail = string(c.buf)
 	g.files, g.heldFiles = g.measure()
 	c.gauges.garbage += int64(g.files)
 	c.gauges.held += int64(g.heldFiles)
