@@ -144,30 +144,32 @@ type contents struct {
 	minKey, maxKey string
 }
 
-func sumRuns(packed string) contents { return sumAndName(packed, nil) }
-
-// sumAndName also appends each file's origin and name to names, unless that is nil.
-func sumAndName(packed string, names *[]byte) contents {
+func sumRuns(packed string) contents {
 	sum := contents{allDigests: true}
-	var f file
 	for run := range eachRun(packed) {
-		sum.runs++
-		sum.bytes += run.Bytes
-		for r, _ := run.build(); r.more(); {
-			if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
-				sum.minKey = f.minKey
-			}
-			sum.maxKey = max(sum.maxKey, f.maxKey)
-			sum.files++
-			sum.rows += f.rows
-			sum.digest += f.digest
-			sum.allDigests = sum.allDigests && f.hasDigest
-			if names != nil {
-				*names = appendString(appendOrigin(*names, run.origin()), f.name)
-			}
-		}
+		sum.count(run, nil)
 	}
 	return sum
+}
+
+// count also appends each file's origin and name to names, unless that is nil.
+func (sum *contents) count(run *Run, names *[]byte) {
+	sum.runs++
+	sum.bytes += run.Bytes
+	var f file
+	for r, _ := run.build(); r.more(); {
+		if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
+			sum.minKey = f.minKey
+		}
+		sum.maxKey = max(sum.maxKey, f.maxKey)
+		sum.files++
+		sum.rows += f.rows
+		sum.digest += f.digest
+		sum.allDigests = sum.allDigests && f.hasDigest
+		if names != nil {
+			*names = appendString(appendOrigin(*names, run.origin()), f.name)
+		}
+	}
 }
 
 // checkConservation catches a skipped, cut or repeated input. It cannot catch a worker that lies.

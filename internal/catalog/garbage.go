@@ -150,33 +150,41 @@ func (c *Catalog) indexGarbage(t *Table) {
 type leavingRuns struct {
 	contents
 	packed string
-	names  []byte // As a garbage record has them.
+	// The files that become garbage now, as a record has them. The others are in a backup.
+	names   []byte
+	garbage uint64
 }
 
 // leaving's result lasts until it is next called.
 func (c *Catalog) leaving(packed string) *leavingRuns {
-	l := &c.leavingRuns
-	l.packed, l.names = packed, l.names[:0]
-	l.contents = sumAndName(packed, &l.names)
+	return c.leavingRuns.read(packed, c.backups.inForce())
+}
+
+func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
+	*l = leavingRuns{contents: contents{allDigests: true}, packed: packed, names: l.names[:0]}
+	for run := range eachRun(packed) {
+		if inBackup(holds, run) {
+			l.count(run, nil)
+			continue
+		}
+		before := l.files
+		l.count(run, &l.names)
+		l.garbage += l.files - before
+	}
 	return l
 }
 
 // discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.
 func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin) {
-	if rest := c.keepForBackups(t, runs.packed, output, from); len(rest) < len(runs.packed) {
-		runs = &leavingRuns{packed: rest}
-		runs.contents = sumAndName(rest, &runs.names)
+	if runs.garbage < runs.files {
+		c.keepForBackups(t, runs.packed, output, from)
 	}
-	if runs.packed != "" {
-		c.addGarbage(t, runs, output, from)
+	if runs.garbage > 0 {
+		c.touch(t)
+		t.garbage.files += runs.garbage
+		c.gauges.garbage += int64(runs.garbage)
+		c.endGarbage(t, append(c.beginGarbage(output, from), runs.names...))
 	}
-}
-
-func (c *Catalog) addGarbage(t *Table, runs *leavingRuns, output Place, from origin) {
-	c.touch(t)
-	t.garbage.files += runs.files
-	c.gauges.garbage += int64(runs.files)
-	c.endGarbage(t, append(c.beginGarbage(output, from), runs.names...))
 }
 
 // A reader may list removed files until this entry is applied, which can be after its time.

@@ -79,38 +79,28 @@ func committedBefore(h *wire.BackupHold, counter uint64) bool {
 	return !open
 }
 
-// keepForBackups takes the runs that a backup names out of those leaving a table, and returns the rest.
-func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) string {
+// inBackup reports whether one of the holds names a live run. The newest names all that the others do.
+func inBackup(holds []*wire.BackupHold, run *Run) bool {
+	return len(holds) > 0 && committedBefore(holds[len(holds)-1], run.origin().counter)
+}
+
+// keepForBackups keeps the runs that a backup names, of those leaving a table.
+func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) {
 	holds := c.backups.inForce()
-	if len(holds) == 0 {
-		return packed
-	}
-	newest := holds[len(holds)-1]
-	var rest []byte
-	k, record, offset := keptRuns{last: newest.Number}, c.buf[:0], 0
+	k, record := keptRuns{last: holds[len(holds)-1].Number}, c.buf[:0]
 	for run := range eachRun(packed) {
-		switch counter := run.origin().counter; {
-		case committedBefore(newest, counter):
-			if k.first == 0 {
-				rest = append(rest, packed[:offset]...)
-			}
-			oldest := sort.Search(len(holds), func(i int) bool { return committedBefore(holds[i], counter) })
-			if first := holds[oldest].Number; first != k.first {
-				c.addKept(t, k, record)
-				k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
-			}
-			record = appendSlimRun(record, run, &c.gauges.kept)
-		case k.first != 0:
-			rest = append(rest, run.record...)
+		if !inBackup(holds, run) {
+			continue
 		}
-		offset += len(run.record)
-	}
-	if k.first == 0 {
-		return packed
+		oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], run) })
+		if first := holds[oldest].Number; first != k.first {
+			c.addKept(t, k, record)
+			k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
+		}
+		record = appendSlimRun(record, run, &c.gauges.kept)
 	}
 	c.addKept(t, k, record)
 	c.buf = record
-	return string(rest)
 }
 
 // appendSlimRun packs a run again with only its origin and its files' names and sizes, and counts the files.
@@ -174,7 +164,7 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 			continue
 		}
 		output, from, packed := k.parse()
-		c.addGarbage(t, c.leaving(packed), output, from)
+		c.discard(t, c.leavingRuns.read(packed, nil), output, from)
 		files += int(k.count())
 	}
 	if done = i == len(t.kept); files > 0 {
