@@ -29,7 +29,15 @@ type Violation struct {
 	Text string `json:"text"`
 	// Events are the witnesses, numbered from 1 in the order added.
 	Events []int `json:"events"`
+	// Wait is what took too long, if the rule is a time bound.
+	Wait Wait `json:"-"`
 }
+
+// A Wait is a stretch of the history's clock.
+type Wait struct{ From, To time.Duration }
+
+// Length is how long it took.
+func (w Wait) Length() time.Duration { return w.To - w.From }
 
 func (v Violation) String() string {
 	return fmt.Sprintf("promise %d, %s: %s (events %v)", v.Promise, v.Rule, v.Text, v.Events)
@@ -44,6 +52,8 @@ type Report struct {
 	Acknowledged int `json:"acknowledged"`
 	// Verified counts what was checked, by kind, so that a check that never ran shows.
 	Verified map[string]int `json:"verified"`
+	// SlowestStart is the longest that a job waited beside an idle slot, with no fault to allow for.
+	SlowestStart Wait `json:"-"`
 }
 
 // Err returns the violations as one error, or nil.
@@ -145,11 +155,15 @@ type stamp struct {
 func (s stamp) answered() bool { return s.received != never }
 
 func (c *Checker) violate(promise int, rule string, witnesses []stamp, format string, args ...any) {
+	c.violateBound(promise, rule, Wait{}, witnesses, format, args...)
+}
+
+func (c *Checker) violateBound(promise int, rule string, wait Wait, witnesses []stamp, format string, args ...any) {
 	if c.perPromise[promise]++; c.perPromise[promise] > maxViolationsPerPromise {
 		c.report.Omitted++
 		return
 	}
-	v := Violation{Promise: promise, Rule: rule, Text: fmt.Sprintf(format, args...)}
+	v := Violation{Promise: promise, Rule: rule, Text: fmt.Sprintf(format, args...), Wait: wait}
 	for _, w := range witnesses {
 		v.Events = append(v.Events, w.event)
 	}

@@ -310,6 +310,24 @@ func TestSoundHistoriesPass(t *testing.T) {
 	}
 }
 
+func TestTheSlowestStartCountsOnlyTheWaitBesideAnIdleSlot(t *testing.T) {
+	for idle, broken := range map[time.Duration]int{700 * time.Millisecond: 0, 1100 * time.Millisecond: 1} {
+		report := judge(func(s *script) {
+			a, b := s.ingest(), s.ingest()
+			s.now -= time.Millisecond
+			s.idle(idle)
+			s.now += time.Minute
+			s.merge(a, b)
+		})
+		if got := report.SlowestStart.Length(); got != idle-time.Millisecond || len(report.Violations) != broken {
+			t.Fatalf("with a slot idle for %v the slowest start took %v, with %v", idle, got, report.Err())
+		}
+		if broken > 0 && report.Violations[0].Wait != report.SlowestStart {
+			t.Errorf("the violation's wait is %v, want %v", report.Violations[0].Wait, report.SlowestStart)
+		}
+	}
+}
+
 func TestHistoryWithoutSettingsIsRefused(t *testing.T) {
 	if New().Finish().Err() == nil {
 		t.Error("an empty history passed")

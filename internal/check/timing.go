@@ -28,7 +28,8 @@ type fault struct {
 	shard  *uint32
 }
 
-// An idlePoll is a slot that waited from sent to received.
+// An idlePoll is a slot that waited from sent to received. A slot polls again after each empty answer, and is
+// recorded from its first poll, so this can be far longer than a poll's wait.
 type idlePoll struct {
 	stamp
 	formats []string
@@ -69,7 +70,7 @@ func (c *Checker) addPoll(at stamp, poll *tampv1.PollRequest, answer *tampv1.Ans
 	if code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 		c.faults = append(c.faults, fault{stamp: at, effect: Effect_EFFECT_OVERLOAD})
 	}
-	if (answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB) && at.received-at.sent >= startBound {
+	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
 		c.idle = append(c.idle, idlePoll{at, poll.GetFormats()})
 	}
 }
@@ -170,13 +171,21 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		return
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
-	if next != nil && next.granted.received <= bound {
-		c.verified("timely " + kind + "s")
-		return
+	started, idle := never, stamp{received: due}
+	if next != nil {
+		started = next.granted.received
 	}
-	n := sort.Search(len(room), func(i int) bool { return room[i].sent > due })
-	if n > 0 && room[n-1].longest.received > bound {
-		c.violate(promise, "late "+kind, by(cause, room[n-1].longest), "a job of %v was due at %v, and had not started by %v although a slot was idle", l.table, due, bound)
+	if n := sort.Search(len(room), func(i int) bool { return room[i].sent > due }); n > 0 {
+		idle = room[n-1].longest
+	}
+	wait := Wait{due, min(started, idle.received)}
+	if promise == 9 && bound == due+startBound && wait.Length() > c.report.SlowestStart.Length() {
+		c.report.SlowestStart = wait
+	}
+	if started <= bound {
+		c.verified("timely " + kind + "s")
+	} else if idle.received > bound {
+		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "a job of %v was due at %v, and had not started by %v although a slot was idle", l.table, due, bound)
 	}
 }
 
@@ -215,6 +224,6 @@ func (c *Checker) checkP99(tables string, waits []stamp) {
 	c.report.Verified["timed commits"] += len(waits)
 	slices.SortStableFunc(waits, func(a, b stamp) int { return cmp.Compare(a.received-a.sent, b.received-b.sent) })
 	if p99 := waits[(len(waits)*99+99)/100-1]; p99.received-p99.sent >= commitP99Bound {
-		c.violate(10, "slow commits", by(p99), "commit p99 on %s tables is %v, over %d results", tables, p99.received-p99.sent, len(waits))
+		c.violateBound(10, "slow commits", Wait{p99.sent, p99.received}, by(p99), "commit p99 on %s tables is %v, over %d results", tables, p99.received-p99.sent, len(waits))
 	}
 }

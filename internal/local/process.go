@@ -81,6 +81,9 @@ func (p *Process) latest() *run {
 // Running reports whether the process exists, paused or not.
 func (p *Process) Running() bool { return p.latest().alive() }
 
+// PID returns the id of the latest run's process.
+func (p *Process) PID() int { return p.latest().process.Pid }
+
 // Done is closed when the latest run has ended, for any reason.
 func (p *Process) Done() <-chan struct{} { return p.latest().done }
 

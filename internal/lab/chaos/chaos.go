@@ -123,6 +123,16 @@ func (r *run) drive(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.store.Close()
+	r.plan.Began = time.Duration(r.history.now()) + startDelay
+	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Began+r.duration
+	if err := r.spawnClients(); err != nil {
+		return err
+	}
+	stopWatching, err := r.watch(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	if err = r.load(ctx); err == nil {
 		err = r.settle(ctx)
 	}
@@ -183,11 +193,6 @@ func (r *run) createTable(ctx context.Context, table int) error {
 
 // load returns once the time is up, every fault is over, and the writers have caught up and stopped.
 func (r *run) load(ctx context.Context) error {
-	r.plan.Began = time.Duration(r.history.now()) + startDelay
-	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Began+r.duration
-	if err := r.spawnClients(); err != nil {
-		return err
-	}
 	r.sayf("the load starts, at Unix time %d", time.Now().Add(startDelay).Unix())
 	group, faulting := errgroup.WithContext(ctx)
 	loading, stop := context.WithTimeout(faulting, startDelay+r.duration)

@@ -33,6 +33,7 @@ type facts struct {
 	Began, Ended, Drained, Collected time.Duration
 	Snapshots                        uint64
 	Findings                         []check.Violation
+	Holdups                          holdups
 }
 
 func (f *facts) save(dir string) error {
@@ -61,13 +62,14 @@ type report struct {
 	DrainedAfterS   float64 `json:"drained_after_s"`
 	CollectedAfterS float64 `json:"collected_after_s"`
 
-	TimeBounds bool              `json:"time_bounds"`
-	Checked    map[string]int    `json:"checked"`
-	Violations int               `json:"violations"`
-	Details    []check.Violation `json:"details"`
-	Verified   bool              `json:"verified"`
-	History    string            `json:"history"`
-	Timeline   string            `json:"timeline"`
+	SlowestStart delay             `json:"slowest_start"`
+	TimeBounds   bool              `json:"time_bounds"`
+	Checked      map[string]int    `json:"checked"`
+	Violations   int               `json:"violations"`
+	Details      []check.Violation `json:"details"`
+	Verified     bool              `json:"verified"`
+	History      string            `json:"history"`
+	Timeline     string            `json:"timeline"`
 }
 
 // judge checks the history in a run's folder, and draws its timeline there.
@@ -117,6 +119,10 @@ func judge(c config) (*report, error) {
 	r.Details = append(r.Details, f.Findings...)
 	if r.TimeBounds {
 		r.Details = append(r.Details, seen.healthyLeasesLost()...)
+	}
+	r.SlowestStart = f.delay(verdict.SlowestStart)
+	for i := range r.Details {
+		f.Holdups.explain(&r.Details[i])
 	}
 	if r.Jobs == 0 {
 		r.Details = append(r.Details, check.Violation{Promise: 9, Rule: "no progress", Text: "no job committed"})
@@ -170,6 +176,9 @@ func (r *report) print(out io.Writer, asJSON bool) error {
 		fmt.Fprintf(&text, "offered       %d jobs; as many were acknowledged %g s after the end\n", r.Offered, *r.CaughtUpAfterS)
 	}
 	fmt.Fprintf(&text, "commit        p50 %g ms, p99 %g ms, longest stall %g ms\n", r.CommitMs.P50, r.CommitMs.P99, r.LongestStallMs)
+	if r.TimeBounds {
+		fmt.Fprintf(&text, "slowest start %g ms\n", r.SlowestStart.Ms)
+	}
 	fmt.Fprintf(&text, "time bounds   %t\ntimeline      %s\nviolations    %d\n", r.TimeBounds, r.Timeline, r.Violations)
 	for _, v := range r.Details {
 		fmt.Fprintf(&text, "  %v\n", v)

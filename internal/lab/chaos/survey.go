@@ -121,7 +121,7 @@ func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 			continue
 		}
 		text := fmt.Sprintf("%s was running, yet lost the lease that it got after %v by %v", a.worker, a.granted, a.lost)
-		violations = append(violations, check.Violation{Promise: 7, Rule: "healthy lease lost", Text: text, Events: []int{a.lostEvent}})
+		violations = append(violations, check.Violation{Promise: 7, Rule: "healthy lease lost", Text: text, Events: []int{a.lostEvent}, Wait: check.Wait{From: a.granted, To: a.lost}})
 	}
 	return violations[:min(len(violations), maxFindings)]
 }
@@ -148,11 +148,21 @@ type latency struct {
 	Max float64 `json:"max"`
 }
 
+// A delay is a wait, and what was held up during it.
+type delay struct {
+	AtS    float64            `json:"at_s"`
+	UnixS  float64            `json:"unix_s"`
+	Ms     float64            `json:"ms"`
+	HeldMs map[string]float64 `json:"held_ms,omitempty"`
+}
+
+func (f *facts) delay(w check.Wait) delay {
+	return delay{seconds(w.From), seconds(time.Duration(f.EpochUnixNs) + w.From), inMillis(w.Length()), f.Holdups.during(w)}
+}
+
 // A stall is a time in which a shard owed a verdict and gave none.
 type stall struct {
-	AtS    float64  `json:"at_s"`
-	UnixS  float64  `json:"unix_s"`
-	Ms     float64  `json:"ms"`
+	delay
 	Shard  uint32   `json:"shard"`
 	During []string `json:"during,omitempty"`
 }
@@ -208,7 +218,7 @@ func (s *survey) figures(f facts) figures {
 }
 
 func (s *survey) stall(f facts, shard uint32, gap span) stall {
-	out := stall{AtS: seconds(gap.from), UnixS: seconds(time.Duration(f.EpochUnixNs) + gap.from), Ms: inMillis(gap.length()), Shard: shard}
+	out := stall{delay: f.delay(check.Wait{From: gap.from, To: gap.to}), Shard: shard}
 	for _, p := range s.periods {
 		if p.from <= gap.to && gap.from <= p.to && p.kind != "" && p.effect != check.Effect_EFFECT_NONE && p.effect != check.Effect_EFFECT_CLIENT {
 			out.During = append(out.During, p.kind)
