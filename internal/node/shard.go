@@ -96,6 +96,7 @@ func (h *shardHost) tick(now time.Duration) {
 	h.shard.Tick(now)
 	h.publish(now)
 	h.narrator.observe(now, h.shard.Replica().Status())
+	h.narrator.observeThrottling(now, h.view.Load().status.Throttled)
 }
 
 func (h *shardHost) advance(now time.Duration) bool { return h.shard.Advance(now) }

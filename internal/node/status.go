@@ -19,7 +19,7 @@ const (
 	statusPatience = 100 * time.Millisecond
 	// An ordinary recovery is over before it is first mentioned.
 	firstRecoveryNotice = time.Second
-	recoveryNoticeEvery = 10 * time.Second
+	noticeEvery         = 10 * time.Second
 )
 
 // A view is what a shard last published of itself. It never changes.
@@ -111,9 +111,18 @@ type narrator struct {
 	logger *slog.Logger
 	member *member
 
-	leader          uint64
-	recovering      bool
-	since, noticeAt time.Duration
+	leader           uint64
+	recovering       bool
+	since, noticeAt  time.Duration
+	throttleNoticeAt time.Duration
+}
+
+// observeThrottling leaves a trace of a spell that is over before anyone asks for the status.
+func (n *narrator) observeThrottling(now time.Duration, why string) {
+	if why != "" && now >= n.throttleNoticeAt {
+		n.throttleNoticeAt = now + noticeEvery
+		n.logger.Warn("new leases are held back", "cause", why)
+	}
 }
 
 func (n *narrator) observe(now time.Duration, s replica.Status) {
@@ -122,7 +131,7 @@ func (n *narrator) observe(now time.Duration, s replica.Status) {
 	case recovering && !n.recovering:
 		n.since, n.noticeAt = now, now+firstRecoveryNotice
 	case recovering && now >= n.noticeAt:
-		n.noticeAt = now + recoveryNoticeEvery
+		n.noticeAt = now + noticeEvery
 		var names []string
 		for _, id := range s.WaitingFor {
 			names = append(names, n.member.name(id))

@@ -35,6 +35,7 @@ type leader struct {
 	began         time.Duration
 	rebalancedAt  time.Duration
 	tickedAt, lag time.Duration
+	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
 
 	doors    []*doorLink
 	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
@@ -228,7 +229,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 // applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
 func (l *leader) applyNext() {
 	p := l.proposed[0]
-	l.proposed = slices.Delete(l.proposed, 0, 1)
+	l.proposed, l.entryTicks = slices.Delete(l.proposed, 0, 1), 0
 	if n := len(p.requests); n > 0 {
 		l.batches.Add(n)
 	}

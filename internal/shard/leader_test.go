@@ -138,3 +138,32 @@ func TestAResultThatWaitedPastItsLeaseSurvivesAChangeOfLeader(t *testing.T) {
 		t.Fatalf("a second later, %d leases that nobody spoke for are still open", open)
 	}
 }
+
+// With every disk slow, jobs once started late while the status said that nothing held them back.
+func TestASlowSyncIsReportedAsThrottlingAndAStuckLoopIsNot(t *testing.T) {
+	l, _ := newLone(t, 0)
+	l.fillTables(t, 1)
+	claim := l.send(l.claim())
+	l.Advance(l.now)
+	wait := func(ticks int, each time.Duration) (why string) {
+		for range ticks {
+			l.now += each
+			l.Tick(l.now)
+			l.Advance(l.now)
+		}
+		return l.Status().GetThrottled()
+	}
+	if why := wait(1, time.Second); why != "" {
+		t.Fatalf("one long round of the loop was reported as %q", why)
+	}
+	if why := wait(20, replica.TickInterval); why == "" || l.outcomes[claim] != nil {
+		t.Fatalf("half a second into a sync, the status says %q and the slot has %v", why, l.outcomes[claim])
+	}
+	findings := l.Detail(l.now, "t0").GetDiagnosis().GetFindings()
+	if got := findings[len(findings)-1]; got.GetKind() != tampv1.FindingKind_FINDING_KIND_THROTTLED {
+		t.Errorf("the table's last finding is %v", got)
+	}
+	if got, why := l.await(t, claim, 0), l.Status().GetThrottled(); got.GetLease() == nil || why != "" {
+		t.Fatalf("after the sync, the status says %q and the slot has %v", why, got)
+	}
+}

@@ -6,6 +6,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -105,6 +106,7 @@ func (s *Shard) Tick(now time.Duration) {
 	}
 	if s.leader != nil {
 		s.leader.measureLag()
+		s.leader.timeEntry()
 		s.leader.rebalance()
 	}
 }
@@ -141,7 +143,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	}
 	s.catalog.Describe(status)
 	if s.leader != nil {
-		status.Throttled = s.dispatcher.ThrottleIngests(s.leader.backlog())
+		status.Throttled = cmp.Or(s.leader.slowLog(), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		for _, offer := range s.leader.doors[0].offered {
 			status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())

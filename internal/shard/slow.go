@@ -1,0 +1,26 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/replica"
+)
+
+// A job waits for the entry under way and then for its own, so two slower than this may take it past its second.
+// A leader that hears from no majority resigns sooner, and a stuck loop misses its ticks, so neither passes for a slow log.
+const slowEntryTicks = int(450 * time.Millisecond / replica.TickInterval)
+
+// timeEntry is called at each tick.
+func (l *leader) timeEntry() {
+	if l.replica.Uncommitted() > 0 {
+		l.entryTicks++
+	}
+}
+
+// slowLog says why every new lease is late although none is refused, or "".
+func (l *leader) slowLog() string {
+	if l.entryTicks < slowEntryTicks {
+		return ""
+	}
+	return "a majority is slow to sync the log; check the members' disks"
+}
