@@ -118,6 +118,8 @@ func (h *shardHost) watchLog(log *logstore.Log) {
 // SaveSnapshot implements replica.Env.
 func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.disk.Go(func() {
+		h.node.savingSnapshot.Lock()
+		defer h.node.savingSnapshot.Unlock()
 		start := time.Now()
 		size, err := h.snapshots.Save(file, stoppableState{h.node.ctx, state})
 		if err != nil {

@@ -91,6 +91,8 @@ type Node struct {
 	damaged     error
 	member      atomic.Pointer[member]
 	savingMoves sync.Mutex
+	// Shards grow alike, so their snapshots fall due together. They take turns at the disk and the cores.
+	savingSnapshot sync.Mutex
 }
 
 // member is the part of a node that exists once it has a genesis. Its fields never change.
