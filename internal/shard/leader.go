@@ -143,10 +143,22 @@ func (l *leader) backlog() int {
 	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
 }
 
-// propose is group commit. It has no timer: an entry leaves as soon as the one before it has
-// committed, with whatever gathered meanwhile.
+// mayCut reports whether an entry should leave now. One leaves when the last has committed, with whatever
+// gathered meanwhile, and sooner if as much has gathered as that one holds: waiting would then save little.
+// A backlog goes one entry at a time, so that what comes later and deserves a turn has less in front of it.
+func (l *leader) mayCut() bool {
+	if n := l.replica.Uncommitted(); n != 1 || len(l.proposed) == 0 {
+		return n == 0
+	}
+	last, waiting := l.proposed[len(l.proposed)-1], l.queue.Size()
+	waiting.Items += len(l.claims) + len(l.renewals)
+	both := batcher.Size{Items: waiting.Items + len(last.requests), Bytes: waiting.Bytes + len(last.data)}
+	return waiting.Items >= max(len(last.requests), 1) && !both.Reaches(entryLimit)
+}
+
+// propose is group commit. It has no timer.
 func (l *leader) propose() {
-	if l.unproposed == nil && l.replica.Uncommitted() == 0 {
+	if l.unproposed == nil && l.mayCut() {
 		l.unproposed = l.cut()
 	}
 	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {
