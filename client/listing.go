@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"io"
 
 	"google.golang.org/grpc"
@@ -70,10 +71,10 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 // if the table is still at that version, and otherwise ends with [ErrListingBroken].
 func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
 	var table *tampv1.Table
-	visited := 0
+	visited := prefix{seed: maphash.MakeSeed()}
 	return c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
-		skip := visited
-		return receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+		skipped := prefix{seed: visited.seed}
+		err := receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
 			if head := part.GetTable(); table == nil {
 				table = head
 			} else if head != nil {
@@ -82,18 +83,42 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 				}
 				part.Table = nil
 			}
-			seen := min(skip, len(part.GetRuns()))
-			part.Runs, skip = part.GetRuns()[seen:], skip-seen
-			if part.GetTable() == nil && len(part.GetRuns()) == 0 {
+			seen := min(visited.runs-skipped.runs, len(part.GetRuns()))
+			skipped.add(part.GetRuns()[:seen])
+			if part.Runs = part.GetRuns()[seen:]; part.GetTable() == nil && len(part.GetRuns()) == 0 {
 				return nil
 			}
-			visited += len(part.GetRuns())
+			if skipped != visited {
+				return finalError{ErrListingBroken}
+			}
+			visited.add(part.GetRuns())
+			skipped = visited
 			if err := visit(part); err != nil {
 				return finalError{err}
 			}
 			return nil
 		})
+		if err == nil && skipped != visited {
+			return finalError{ErrListingBroken}
+		}
+		return err
 	})
+}
+
+// A prefix identifies the runs at the start of a listing. After an operator's override, one version can name two listings.
+type prefix struct {
+	seed maphash.Seed
+	runs int
+	sum  uint64
+}
+
+func (p *prefix) add(runs []*tampv1.Run) {
+	p.runs += len(runs)
+	for _, run := range runs {
+		for _, f := range run.GetFiles() {
+			p.sum += maphash.String(p.seed, f.GetPath())
+		}
+	}
 }
 
 // receiveAll makes a streaming call and passes on each response.

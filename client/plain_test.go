@@ -26,7 +26,7 @@ func listing(version uint64, err error, parts ...string) func(grpc.ServerStreami
 		for _, letters := range parts {
 			part := &tampv1.Listing{Table: table}
 			for _, letter := range letters {
-				part.Runs = append(part.Runs, &tampv1.Run{Partition: string(letter)})
+				part.Runs = append(part.Runs, &tampv1.Run{Partition: string(letter), Files: []*tampv1.File{{Path: string(letter)}}})
 			}
 			if err := stream.Send(part); err != nil {
 				return err
@@ -69,6 +69,9 @@ func TestBrokenListingNeverMixesVersions(t *testing.T) {
 	}{
 		{1, []string{"a", "bc", "d"}, "abcd", "abcd", nil},
 		{2, []string{"xyz"}, "xyz", "ab", client.ErrListingBroken},
+		// An override has given the version to another listing.
+		{1, []string{"a", "yz"}, "ayz", "ab", client.ErrListingBroken},
+		{1, []string{"a"}, "a", "ab", client.ErrListingBroken},
 	} {
 		for _, streamed := range []bool{false, true} {
 			script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
