@@ -7,7 +7,7 @@ A caveat in the docs protects only those who read it. Each was reread with one q
 | After a restore, a credential revoked since the backup is valid again | Let its holder in | The restore revokes them all unless told to keep them, and `tamp init` asks which |
 | An override can lose a revocation | Let its holder in | It suspends them all, until `tamp credential resume` |
 | Pause deleting before an export | Printed a note, under a manifest whose files could go in 10 minutes | It refuses without `--unpaused` |
-| None: a dropped table's pause ends | Dropping an exported table from the old cluster deleted the new one's files | The drop is refused until deleting is resumed. The door checks, so that old logs replay as they did. |
+| None: a dropped table's pause ends | Dropping an exported table from the old cluster deleted the new one's files | The drop is refused until deleting is resumed. The apply checks, since a check at the door could race a pause. |
 | An exported backup holds its files only until it expires | A running cluster deleted them a day later | The export marks the backup as a restore does |
 | A path is imported once, so check the store first | Made a wrong size permanent | It checks |
 | A merger program has the store's keys | One that logs its environment showed them to every reader, in `tamp jobs` | It has no `AWS_` variable |

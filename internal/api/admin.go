@@ -3,11 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/backup"
@@ -45,15 +42,6 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 
 // DropTable implements tampv1.TampServer.
 func (s *Service) DropTable(ctx context.Context, req *tampv1.DropTableRequest) (*tampv1.Table, error) {
-	// A drop ends the table's pause, which may be all that keeps the files of an export.
-	resp, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
-	switch table := resp.GetTable(); {
-	case err != nil && status.Code(err) != codes.NotFound:
-		return nil, err
-	case table.GetId() == req.Id && table.GetDeletingPaused():
-		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf("deleting is paused in table %q, and a drop would delete its files. "+
-			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.Table))
-	}
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_DropTable{DropTable: req}})
 	return outcome.GetTable(), err
 }

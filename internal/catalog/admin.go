@@ -101,6 +101,11 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	if t.dropped {
 		return outcome
 	}
+	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
+	if t.deletingPaused {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
+			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
+	}
 	for _, j := range jobsOf(t) {
 		c.cancel(j)
 	}
@@ -114,9 +119,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	})
 	c.raiseVersion(t)
 	t.history.wake()
-	// Nothing could resume deleting once the name is gone.
-	t.dropped, t.deletingPaused = true, false
-	c.unblockGarbage(t)
+	t.dropped = true
 	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())

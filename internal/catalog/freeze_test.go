@@ -63,7 +63,13 @@ func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	expect("resumed", 1)
 	pauseDeleting(c, c.Table("t"), true)
 	expect("paused again", 0)
-	applyOne(c, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: c.Table("t").table}}})
+	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: c.Table("t").table}}}
+	if refusal := applyOne(c, drop).GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+		t.Fatalf("the drop of a paused table got %v", refusal)
+	}
+	expect("not dropped", 0)
+	pauseDeleting(c, c.Table("t"), false)
+	applyOne(c, drop)
 	expect("dropped", 1)
 }
 

@@ -146,7 +146,17 @@ func (o *operator) resume(spec *tampv1.TableSpec) {
 func (o *operator) replace(spec *tampv1.TableSpec) {
 	request := &tampv1.DropTableRequest{Table: spec.GetName(), Id: o.ids[spec.GetName()]}
 	o.dropped[request.GetId()] = true
-	o.ask(&check.Admin{Request: &check.Admin_Drop{Drop: request}}, &wire.Command{Op: &wire.Command_DropTable{DropTable: request}}, func(*wire.Outcome) {
+	o.ask(&check.Admin{Request: &check.Admin_Drop{Drop: request}}, &wire.Command{Op: &wire.Command_DropTable{DropTable: request}}, func(outcome *wire.Outcome) {
+		if outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT && o.plan.overrides {
+			// An override has paused deleting. A late copy of the drop may overtake this.
+			o.reach("drop refused while paused")
+			resume := &tampv1.AlterTableRequest{Table: spec.GetName(), Id: request.GetId(), DeletingPaused: new(false)}
+			if c := o.peek(spec); c != nil && c.Table(spec.GetName()) != nil {
+				resume.Revision = c.Table(spec.GetName()).Info().GetRevision()
+			}
+			o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: resume}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}}, func(*wire.Outcome) { o.replace(spec) })
+			return
+		}
 		o.reach("table dropped")
 		o.create(spec)
 	})
