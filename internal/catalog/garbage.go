@@ -23,7 +23,7 @@ const garbageChunkBytes = 64 << 10
 // Images share its slices, so they are only appended to or replaced.
 type garbageLog struct {
 	chunks    []string
-	tail      string // The chunk being written.
+	tail      string // The chunk being written: the end of builder, whose start may have been collected.
 	builder   *strings.Builder
 	collected uint64 // The number of the last record taken off the front.
 	last      uint64 // The number of the last record.
@@ -83,15 +83,18 @@ func (g *garbageLog) append(record []byte) {
 	if len(g.tail)+len(record) > garbageChunkBytes && g.tail != "" {
 		g.chunks, g.tail, g.builder = append(g.chunks, g.tail), "", nil
 	}
-	if g.builder == nil {
+	size := len(g.tail) + len(record)
+	if g.builder == nil || g.builder.Cap()-g.builder.Len() < len(record) {
 		g.builder = new(strings.Builder)
 		if len(g.chunks) > 0 {
 			g.builder.Grow(garbageChunkBytes) // The table is busy, so it will fill this one too.
+		} else {
+			g.builder.Grow(min(size+len(g.tail)/2, garbageChunkBytes))
 		}
 		g.builder.WriteString(g.tail)
 	}
 	g.builder.Write(record)
-	g.tail = g.builder.String()
+	g.tail = g.builder.String()[g.builder.Len()-size:]
 	g.last++
 }
 
@@ -105,15 +108,15 @@ func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 		}
 		return r.rest()
 	}
-	var kept []string
+	kept := make([]string, 0, len(g.chunks))
 	for _, chunk := range g.chunks {
 		if rest := cut(chunk); rest != "" {
 			kept = append(kept, rest)
 		}
 	}
 	g.chunks = kept
-	if rest := cut(g.tail); len(rest) < len(g.tail) {
-		g.tail, g.builder = strings.Clone(rest), nil
+	if g.tail = cut(g.tail); g.tail == "" {
+		g.tail, g.builder = "", nil // An empty part of a string still holds all of it.
 	}
 }
 
