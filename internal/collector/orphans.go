@@ -21,6 +21,8 @@ const (
 	// A holder may upload after it has lost its lease, so a suspect table is visited more than once.
 	suspectVisits = 4
 	revisitRest   = 15 * time.Second
+	// A listing may have been slow only because the store was overloaded just then.
+	maxRevisitRest = time.Minute
 
 	// The rest between sweeps of the whole folder. It doubles with each one that finds the shard unchanged.
 	minSweepRest  = 30 * time.Second
@@ -183,7 +185,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 				return 0, cmp.Or(s.deleteOrphans(ctx, store, seen), err)
 			}
 		}
-		v.due, v.left = time.Now().Add(max(revisitRest, restFactor*time.Since(began))), v.left-1
+		v.due, v.left = time.Now().Add(min(max(revisitRest, restFactor*time.Since(began)), maxRevisitRest)), v.left-1
 		if s.visits[table] = v; v.left == 0 {
 			delete(s.visits, table)
 		}
