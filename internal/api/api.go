@@ -32,6 +32,7 @@ type Service struct {
 	node *node.Node
 	// Counts the listings of more than one part.
 	longListings *semaphore.Weighted
+	pieces       pieceMemo
 }
 
 // New returns the service of a node, which need not be in a cluster yet.

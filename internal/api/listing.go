@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/codec"
@@ -99,7 +98,7 @@ func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesReq
 	w := listingWriter{stream: stream, limit: s.longListings}
 	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
 	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
-		update.Encode(filter, w.addSpan, w.addRun)
+		update.Encode(filter, &s.pieces, w.addSpan, w.addRuns)
 	}
 	if w.long {
 		defer w.limit.Release(1)
@@ -122,10 +121,9 @@ type listingWriter struct {
 	err    error
 }
 
-func (w *listingWriter) addRun(run []byte) bool {
-	const runsField = 2
-	if w.makeRoom(len(run)) {
-		w.part = protowire.AppendBytes(protowire.AppendTag(w.part, runsField, protowire.BytesType), run)
+func (w *listingWriter) addRuns(runs []byte) bool {
+	if w.makeRoom(len(runs)) {
+		w.part = append(w.part, runs...)
 	}
 	return w.err == nil
 }

@@ -26,11 +26,8 @@ type InputEncoder struct {
 // Encode returns packed runs as a marshalled tampv1.Job that has only inputs. The bytes are reused.
 func (e *InputEncoder) Encode(packed, root string, table uint64) []byte {
 	r := &e.runs
-	r.folder, r.from, r.prefix, e.job = folder{root, table}, imported, r.prefix[:0], e.job[:0]
-	for run := range eachRun(packed) {
-		r.encode(run)
-		e.job = appendString(append(e.job, tag(3, protowire.BytesType)), r.run)
-	}
+	r.folder, r.from, r.prefix = folder{root, table}, imported, r.prefix[:0]
+	e.job = r.appendRuns(e.job[:0], 3, packed)
 	return e.job
 }
 
@@ -44,6 +41,16 @@ type runEncoder struct {
 	from      origin
 	prefix    []byte // Of from's paths. An imported file has none.
 	run, file []byte
+}
+
+// appendRuns appends, as a repeated field, the packed runs that have any file.
+func (e *runEncoder) appendRuns(b []byte, field byte, packed string) []byte {
+	for run := range eachRun(packed) {
+		if e.encode(run) {
+			b = appendString(append(b, tag(field, protowire.BytesType)), e.run)
+		}
+	}
+	return b
 }
 
 // encode fills e.run, and reports whether it has any file.

@@ -40,27 +40,63 @@ func (a Cell) in(cells *tampv1.Cells) bool {
 	return (cells.Partition == nil || a.Partition == cells.GetPartition()) && minWindow <= a.Window && a.Window <= maxWindow
 }
 
-// runsIn yields the runs of some cells, and seeks past the others. The Run is reused.
+// runsIn yields the runs of some cells. The Run is reused.
 func (im *Image) runsIn(cells *tampv1.Cells, yield func(*Run) bool) {
-	minWindow, maxWindow := windowsOf(cells)
-	for next, seek := (Cell{cells.GetPartition(), minWindow}), true; seek; {
-		seek = false
-		for run := range im.runs.from(Place{Cell: next}) {
-			if cells.Partition != nil && run.Partition != cells.GetPartition() {
-				return
-			}
-			if run.Window < minWindow || run.Window > maxWindow {
-				next, seek = Cell{run.Partition, minWindow}, true
-				if run.Window >= minWindow {
-					next.Partition += "\x00" // The least label after this one.
-				}
-				break
-			}
+	im.packedIn(cells, func(packed string) bool {
+		for run := range eachRun(packed) {
 			if !yield(run) {
-				return
+				return false
 			}
 		}
+		return true
+	})
+}
+
+// packedIn yields the packed runs of some cells, at most a page at a time, and seeks past the others.
+func (im *Image) packedIn(cells *tampv1.Cells, yield func(string) bool) {
+	minWindow, maxWindow := windowsOf(cells)
+	for next, seek := (Place{Cell: Cell{cells.GetPartition(), minWindow}}), true; seek; {
+		first := true
+		seek = false
+		im.runs.pages.Ascend(page{last: next}, func(p page) bool {
+			if first {
+				p.data, first = p.from(next), false
+			}
+			rest := p.firstOutside(cells)
+			if inside := p.before(rest); inside != "" && !yield(inside) {
+				return false
+			}
+			if rest == "" {
+				return true
+			}
+			outside := firstCell(rest)
+			next.Cell = Cell{outside.Partition, minWindow}
+			if outside.Window > maxWindow {
+				next.Partition += "\x00" // The least label after this one.
+			}
+			seek = cells.Partition == nil || next.Partition == cells.GetPartition()
+			return false
+		})
 	}
+}
+
+// firstOutside returns the page from its first run that is in none of the cells.
+func (p *page) firstOutside(cells *tampv1.Cells) string {
+	for rest := p.data; rest != ""; rest = rest[len(firstRecord(rest).s):] {
+		cell := firstCell(rest)
+		if !cell.in(cells) {
+			return rest
+		}
+		if cell.Partition == p.last.Partition && p.last.in(cells) {
+			break // So are all between.
+		}
+	}
+	return ""
+}
+
+func firstCell(packed string) Cell {
+	r := firstRecord(packed)
+	return r.place().Cell
 }
 
 // keyFilter returns a test of a file's keys, or nil if all pass.

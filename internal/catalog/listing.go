@@ -1,15 +1,54 @@
 package catalog
 
-import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+import (
+	"bytes"
 
-// Encode yields the runs that a listing's filters select, each as a marshalled tampv1.Run without its files
-// outside the key range. The bytes are reused. If the update has only changes, it yields each span that
-// changed and that the filters touch, and then the runs now in it.
-func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Piece names some adjacent runs of a table. Equal pieces have equal encodings.
+type Piece struct {
+	folder
+	packed string
+}
+
+// A Memo keeps encoded pieces from one listing to the next: most of a busy table outlasts a version.
+// What it is given and what it returns must not be changed.
+type Memo interface {
+	// Recall returns nil for a piece that it does not have.
+	Recall(Piece) []byte
+	Remember(Piece, []byte)
+}
+
+// A listing uses the memo for these of its pieces only. Short ones gain little, and the longest would empty it.
+const firstRemembered, lastRemembered = 8, 2048
+
+// Encode yields the runs that a listing's filters select, without their files outside the key range, a few at a
+// time as a marshalled tampv1.Listing. The bytes are reused. If the update has only changes, it yields each span
+// that changed and that the filters touch, and then the runs now in it. The memo may be nil.
+func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
+	const runsField = 2
 	e, cells := runEncoder{folder: u.folder, builds: u.builds, keep: keyFilter(filter)}, cellsOf(filter)
-	each := func(run *Run) bool { return !e.encode(run) || yield(e.run) }
+	var buffer []byte
+	encode := func(packed string) []byte {
+		buffer = e.appendRuns(buffer[:0], runsField, packed)
+		return buffer
+	}
+	give := func(runs []byte) bool { return len(runs) == 0 || yield(runs) }
 	if !u.ChangesOnly {
-		u.runsIn(cells, each)
+		pieces := 0
+		u.packedIn(cells, func(packed string) bool {
+			if pieces++; memo == nil || e.keep != nil || pieces < firstRemembered || pieces > lastRemembered {
+				return give(encode(packed))
+			}
+			piece := Piece{u.folder, packed}
+			runs := memo.Recall(piece)
+			if runs == nil {
+				runs = bytes.Clone(encode(packed))
+				memo.Remember(piece, runs)
+			}
+			return give(runs)
+		})
 		return
 	}
 	for _, s := range joinSpans(u.changes) {
@@ -23,7 +62,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 			if run.Cell != s.Cell || run.Position > s.Last {
 				break
 			}
-			if !each(run) {
+			if !give(encode(run.record)) {
 				return
 			}
 		}
@@ -32,12 +71,17 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 
 // Changes is Encode for a reader in this process.
 func (u Update) Changes(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func(*tampv1.Run) bool) {
-	u.Encode(filter, replaced, func(encoded []byte) bool {
-		run := &tampv1.Run{}
-		if err := run.UnmarshalVT(encoded); err != nil {
+	u.Encode(filter, nil, replaced, func(encoded []byte) bool {
+		part := &tampv1.Listing{}
+		if err := part.UnmarshalVT(encoded); err != nil {
 			panic(err)
 		}
-		return yield(run)
+		for _, run := range part.GetRuns() {
+			if !yield(run) {
+				return false
+			}
+		}
+		return true
 	})
 }
 

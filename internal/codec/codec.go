@@ -3,11 +3,14 @@
 package codec
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Codec is forced on each connection and server. Registering it would change the host program's gRPC.
@@ -62,7 +65,19 @@ func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
+	if _, keeps := m.(*tampv1.Listing); keeps {
+		return unmarshal(owned(data), m)
+	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
 	return unmarshal(buf.ReadOnlyData(), m)
+}
+
+// owned is data.Materialize, which would clear the memory first.
+func owned(data mem.BufferSlice) []byte {
+	pieces := make([][]byte, len(data))
+	for i, piece := range data {
+		pieces[i] = piece.ReadOnlyData()
+	}
+	return bytes.Join(pieces, nil)
 }

@@ -1,8 +1,10 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
+	"io"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -11,6 +13,7 @@ import (
 
 // unmarshal is the generated decoder, except for the runs in listings and grants. For those it would make seven
 // objects a file, which is most of a client's cost. The numbers are those of the fields that lead to the runs.
+// A listing takes b for its own.
 func unmarshal(b []byte, m decodable) (err error) {
 	switch m := m.(type) {
 	case *tampv1.Listing:
@@ -27,7 +30,7 @@ func unmarshal(b []byte, m decodable) (err error) {
 	case *tampv1.Lease:
 		return divert(b, m, 5, func(at extent) error { return unmarshal(at.of(b), made(&m.Job)) })
 	case *tampv1.Job:
-		inputs, err := unmarshalRuns(b, m, 3)
+		inputs, err := unmarshalRuns(bytes.Clone(b), m, 3)
 		m.Inputs = append(m.Inputs, inputs...)
 		return err
 	}
@@ -45,30 +48,49 @@ func made[T any](field **T) *T {
 func divert(b []byte, m decodable, field protowire.Number, each func(extent) error) error {
 	decoded := 0
 	for at := 0; at < len(b); {
-		number, kind, n := protowire.ConsumeTag(b[at:])
-		if n < 0 {
-			return protowire.ParseError(n)
+		tag, n := varintAt(b, at)
+		if n < 0 || tag != protowire.EncodeTag(field, protowire.BytesType) {
+			_, _, size := protowire.ConsumeField(b[at:])
+			if size < 0 {
+				return protowire.ParseError(size)
+			}
+			at += size
+			continue
 		}
-		size := protowire.ConsumeFieldValue(number, kind, b[at+n:])
-		if size < 0 {
-			return protowire.ParseError(size)
+		size, start := varintAt(b, n)
+		if start < 0 || size > uint64(len(b)-start) {
+			return io.ErrUnexpectedEOF
 		}
-		end := at + n + size
-		if number == field && kind == protowire.BytesType {
-			_, lengthBytes := protowire.ConsumeVarint(b[at+n:])
-			if err := errors.Join(m.UnmarshalVT(b[decoded:at]), each(extent{at + n + lengthBytes, end})); err != nil {
+		if decoded < at {
+			if err := m.UnmarshalVT(b[decoded:at]); err != nil {
 				return err
 			}
-			decoded = end
 		}
-		at = end
+		at = start + int(size)
+		if err := each(extent{start, at}); err != nil {
+			return err
+		}
+		decoded = at
 	}
 	return m.UnmarshalVT(b[decoded:])
 }
 
-// unmarshalRuns decodes b into m, but returns a field of runs, in a few blocks. Whoever keeps one run keeps them all.
+// varintAt returns the number that starts at an offset, and the offset after it, which is -1 if there is none.
+func varintAt(b []byte, at int) (v uint64, next int) {
+	for shift := 0; at < len(b) && (shift < 63 || b[at] < 2); shift += 7 {
+		c := b[at]
+		at++
+		if v |= uint64(c&0x7f) << (shift & 63); c < 0x80 {
+			return v, at
+		}
+	}
+	return 0, -1
+}
+
+// unmarshalRuns decodes b into m, but returns a field of runs, in a few blocks. Their strings and keys are parts
+// of b, which nothing else may use again. Whoever keeps one run keeps them all.
 func unmarshalRuns(b []byte, m decodable, field protowire.Number) ([]*tampv1.Run, error) {
-	found := make([]extent, 0, 16)
+	found := make([]extent, 0, min(len(b)/usualRunBytes, 1024))
 	err := divert(b, m, field, func(at extent) error {
 		found = append(found, at)
 		return nil
@@ -76,11 +98,11 @@ func unmarshalRuns(b []byte, m decodable, field protowire.Number) ([]*tampv1.Run
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
-	d := runDecoder{data: b, text: string(b), pointers: make([]*tampv1.File, 0, len(found))}
+	d := runDecoder{pointers: make([]*tampv1.File, 0, len(found))}
 	runs, block := make([]*tampv1.Run, len(found)), make([]tampv1.Run, len(found))
 	for i, at := range found {
 		runs[i], d.runsLeft = &block[i], len(found)-i
-		if !d.run(at, runs[i]) {
+		if !d.run(at.of(b), runs[i]) {
 			// It has a newer release's field, or is damaged.
 			runs[i].Reset()
 			if err := runs[i].UnmarshalVT(at.of(b)); err != nil {
@@ -98,13 +120,9 @@ func (e extent) of(b []byte) []byte { return b[e.start:e.end] }
 
 // A runDecoder reads the fields of tampv1.Run and tampv1.File. Its methods report false for anything else.
 type runDecoder struct {
-	data     []byte
-	text     string // A copy of data, of which decoded strings are parts.
 	runsLeft int
-
 	files    []fileAndDigest
 	pointers []*tampv1.File
-	keys     []byte
 }
 
 type fileAndDigest struct {
@@ -117,50 +135,39 @@ const (
 	fixed64   = byte(protowire.Fixed64Type)
 	delimited = byte(protowire.BytesType)
 
+	usualRunBytes = 100
 	// Runs of many files get blocks that grow to this.
 	blockFiles = 256
 )
 
-// varint returns the number that starts at an offset, and the offset after it.
-func (d *runDecoder) varint(at, end int) (v uint64, next int, ok bool) {
-	if at < end && d.data[at] < 0x80 {
-		return uint64(d.data[at]), at + 1, true
+// cutField reads the first field of b, if its tag is one byte: a number, or else bytes that cannot grow
+// into their neighbours. The tag is 0 if it is damaged.
+func cutField(b []byte) (tag byte, number uint64, value, rest []byte) {
+	tag = b[0]
+	if tag&7 == fixed64 && len(b) >= 9 {
+		return tag, binary.LittleEndian.Uint64(b[1:]), nil, b[9:]
 	}
-	v, n := protowire.ConsumeVarint(d.data[at:end])
-	return v, at + n, n > 0
-}
-
-func (d *runDecoder) delimited(at, end int) (extent, bool) {
-	n, at, ok := d.varint(at, end)
-	return extent{at, at + int(n)}, ok && n <= uint64(end-at)
-}
-
-// field reads the field that starts at an offset: a number, or else the extent of its bytes. Either way
-// the extent ends where the field does.
-func (d *runDecoder) field(at, end int) (tag byte, number uint64, value extent, ok bool) {
-	switch tag = d.data[at]; tag & 7 {
-	case varint:
-		number, value.end, ok = d.varint(at+1, end)
-	case delimited:
-		value, ok = d.delimited(at+1, end)
-	case fixed64:
-		if value.end = at + 9; value.end <= end {
-			number, ok = binary.LittleEndian.Uint64(d.data[at+1:]), true
-		}
+	number, at := varintAt(b, 1)
+	switch {
+	case at >= 0 && tag&7 == varint:
+		return tag, number, nil, b[at:]
+	case at >= 0 && tag&7 == delimited && number <= uint64(len(b)-at):
+		end := at + int(number)
+		return tag, 0, b[at:end:end], b[end:]
 	}
-	return tag, number, value, ok
+	return 0, 0, nil, nil
 }
 
-func (d *runDecoder) run(in extent, run *tampv1.Run) bool {
+// text does not copy. Only keys and blobs can be changed afterwards, and no field overlaps another.
+func text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) } //nolint:gosec // See above.
+
+func (d *runDecoder) run(b []byte, run *tampv1.Run) bool {
 	first := len(d.pointers)
-	for at := in.start; at < in.end; {
-		tag, number, value, ok := d.field(at, in.end)
-		if !ok {
-			return false
-		}
-		switch at = value.end; tag {
+	for len(b) > 0 {
+		tag, number, value, rest := cutField(b)
+		switch b = rest; tag {
 		case 1<<3 | delimited:
-			run.Partition = d.text[value.start:at]
+			run.Partition = text(value)
 		case 2<<3 | varint:
 			run.Window = int64(number)
 		case 3<<3 | delimited:
@@ -171,7 +178,7 @@ func (d *runDecoder) run(in extent, run *tampv1.Run) bool {
 		case 4<<3 | varint:
 			run.Position = number
 		case 5<<3 | delimited:
-			run.Build = d.text[value.start:at]
+			run.Build = text(value)
 		default:
 			return false
 		}
@@ -180,45 +187,32 @@ func (d *runDecoder) run(in extent, run *tampv1.Run) bool {
 }
 
 // file appends to d.pointers.
-func (d *runDecoder) file(in extent) bool {
+func (d *runDecoder) file(b []byte) bool {
 	if len(d.files) == 0 {
 		d.files = make([]fileAndDigest, max(d.runsLeft, min(len(d.pointers), blockFiles)))
 	}
 	f := &d.files[0]
 	d.files, d.pointers = d.files[1:], append(d.pointers, &f.File)
-	for at := in.start; at < in.end; {
-		tag, number, value, ok := d.field(at, in.end)
-		if !ok {
-			return false
-		}
-		switch at = value.end; tag {
+	for len(b) > 0 {
+		tag, number, value, rest := cutField(b)
+		switch b = rest; tag {
 		case 1<<3 | delimited:
-			f.Path = d.text[value.start:at]
+			f.Path = text(value)
 		case 2<<3 | varint:
 			f.Bytes = number
 		case 3<<3 | varint:
 			f.Rows = number
 		case 4<<3 | delimited:
-			f.MinKey = d.copy(value)
+			f.MinKey = value
 		case 5<<3 | delimited:
-			f.MaxKey = d.copy(value)
+			f.MaxKey = value
 		case 6<<3 | fixed64:
 			f.digest, f.Digest = number, &f.digest
 		case 7<<3 | delimited:
-			f.Blob = d.copy(value)
+			f.Blob = value
 		default:
 			return false
 		}
 	}
 	return true
-}
-
-func (d *runDecoder) copy(of extent) []byte {
-	if n := of.end - of.start; n >= cap(d.keys)-len(d.keys) {
-		// Keys are seldom more than half of what is left.
-		d.keys = make([]byte, 0, max(n, (len(d.data)-of.start)/2))
-	}
-	start := len(d.keys)
-	d.keys = append(d.keys, d.data[of.start:of.end]...)
-	return d.keys[start:len(d.keys):len(d.keys)]
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -47,7 +48,7 @@ func FuzzRunsDecodeAsTheGeneratedCodeHasThem(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, empty := range []proto.Message{&tampv1.Listing{}, &tampv1.SessionResponse{}, &tampv1.Answer{}} {
 			want, got, input := proto.Clone(empty), proto.Clone(empty), append([]byte{}, b...)
-			err := unmarshal(input, got.(decodable))
+			err := Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(input)}, got)
 			clear(input) // gRPC reuses it.
 			if proto.Unmarshal(b, empty) != nil {
 				continue // The generated code accepts some of these. None may panic.
