@@ -43,6 +43,7 @@ type leader struct {
 	renewals []request
 	claims   []request
 	declined declinedClaims
+	cutAt    time.Duration // When the latest entry was cut.
 
 	unproposed *proposal // Cut, but refused by the log so far.
 	proposed   []*proposal
@@ -68,6 +69,7 @@ func newLeader(s *Shard, term uint64) *leader {
 		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now, tickedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
+	l.queue.Slowed = l.writersAreAhead
 	for _, m := range s.cfg.Genesis.GetMembers() {
 		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - heartbeatEvery})
 	}
@@ -156,6 +158,13 @@ func (l *leader) mayCut() bool {
 	return waiting.Items >= max(len(last.requests), 1) && !both.Reaches(entryLimit)
 }
 
+// writersAreAhead reports whether the last entry left a job of the table waiting for a slot. More ingests would
+// lengthen that wait, the entries that slots wait for, and every listing. A long queue is not slowed, since it
+// would come to throttle grants.
+func (l *leader) writersAreAhead(table uint64) bool {
+	return l.backlog() < 2 && l.dispatcher.WaitingSince(table, l.cutAt)
+}
+
 // propose is group commit. It has no timer.
 func (l *leader) propose() {
 	if l.unproposed == nil && l.mayCut() {
@@ -179,6 +188,7 @@ func (l *leader) cut() *proposal {
 	if len(requests) == 0 && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
 	}
+	l.cutAt = l.now
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
 	requests = l.appendExpiries(requests, entry.GetTimeMs())
 	entry.Commands = make([]*wire.Command, len(requests))
