@@ -15,6 +15,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [The baseline](baseline.md) | What did the first whole system measure? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
+| [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
 | [Scaling out](scaling-out.md) | Why do nine machines do twice the work of three, and what did real machines find? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |

@@ -155,9 +155,9 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 }
 
 // Flush hands out messages and writes. It applies nothing.
-func (r *Replica) Flush(_ time.Duration) {
+func (r *Replica) Flush(now time.Duration) {
 	r.askForReads()
-	w := r.nextWrite()
+	w := r.nextWrite(now)
 	// A leader's appends leave before its own write starts, so that the syncs overlap.
 	for _, e := range r.outbox {
 		r.env.Send(e.to, e.message)

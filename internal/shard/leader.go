@@ -145,19 +145,6 @@ func (l *leader) backlog() int {
 	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
 }
 
-// mayCut reports whether an entry should leave now. One leaves when the last has committed, with whatever
-// gathered meanwhile, and sooner if as much has gathered as that one holds: waiting would then save little.
-// A backlog goes one entry at a time, so that what comes later and deserves a turn has less in front of it.
-func (l *leader) mayCut() bool {
-	if n := l.replica.Uncommitted(); n != 1 || len(l.proposed) == 0 {
-		return n == 0
-	}
-	last, waiting := l.proposed[len(l.proposed)-1], l.queue.Size()
-	waiting.Items += len(l.claims) + len(l.renewals)
-	both := batcher.Size{Items: waiting.Items + len(last.requests), Bytes: waiting.Bytes + len(last.data)}
-	return waiting.Items >= max(len(last.requests), 1) && !both.Reaches(entryLimit)
-}
-
 // writersAreAhead reports whether the last entry left a job of the table waiting for a slot. More ingests would
 // lengthen that wait, the entries that slots wait for, and every listing. A long queue is not slowed, since it
 // would come to throttle grants.

@@ -167,23 +167,3 @@ func TestASlowSyncIsReportedAsThrottlingAndAStuckLoopIsNot(t *testing.T) {
 		t.Fatalf("after the sync, the status says %q and the slot has %v", why, got)
 	}
 }
-
-func TestASecondEntryLeavesOnceAsMuchWaitsAsIsInFlight(t *testing.T) {
-	for _, c := range []struct{ first, then, want int }{
-		{first: 1, then: 1, want: 2},
-		{first: 10, then: 9, want: 1},
-		{first: 10, then: 10, want: 2},
-		{first: 10, then: entryLimit.Items, want: 1},
-	} {
-		l, _ := newLone(t, 0)
-		for _, n := range []int{c.first, c.then} {
-			for range n {
-				l.send(beginIngest("t"))
-			}
-			l.Advance(l.now)
-		}
-		if got := l.Replica().Uncommitted(); got != c.want {
-			t.Errorf("%d commands and then %d: %d entries are in flight, want %d", c.first, c.then, got, c.want)
-		}
-	}
-}
