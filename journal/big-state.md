@@ -51,4 +51,4 @@ The 5 s stall in the catch-up is ours. We had put the earlier ones down to the m
 shard 2 going back to the recovered node 11 s after it had the log; the lab saw that node catch up only 10 s later. Raft's progress tells a leader what is stored, not what is applied.
 A follower now says when it has over 4 MiB to apply, and a leader does not rebalance to it until that ends. A replica test shows it, and a full-size run of 30 s on a real disk then stalled for 634 ms.
 
-[The soak on separate machines](../docs/scaling.md#the-design-tier), with real disks, also misses in a few windows. [Scaling out](scaling-out.md) has what it found.
+[The soak on separate machines](../docs/design-tier.md), with real disks, also misses in a few windows. [Scaling out](scaling-out.md) has what it found.
