@@ -52,3 +52,17 @@ shard 2 going back to the recovered node 11 s after it had the log; the lab saw 
 A follower now says when it has over 4 MiB to apply, and a leader does not rebalance to it until that ends. A replica test shows it, and a full-size run of 30 s on a real disk then stalled for 634 ms.
 
 [The soak on separate machines](../docs/design-tier.md), with real disks, also misses in a few windows. [Scaling out](scaling-out.md) has what it found.
+
+## Slow windows were Go's collections
+
+Seven of that soak's 180 windows passed 250 ms. We blamed snapshots that were saved together, since the worst came with the data folder's highest peak. That was wrong.
+With windows of 1 s laid over the runtime's trace, the spikes of 300 to 600 ms fell on the collector's mark phases: 0.5 to 1.4 s long, about every 5 s, at 570 MB/s of allocation.
+With three shards a leader's loop was 80% busy between collections. During one, a follower's share of a core doubled, from 28 to 53% and from 45 to 90%; write barriers were a third of that. A leader had no such room.
+
+| Option | Result |
+| --- | --- |
+| Save one shard's snapshot at a time | Kept, since it is two lines and bounds the disk's peak. It was not the cause. |
+| **More shards, so that each loop has room** | With 12, the p99 of single seconds still reached 300 to 550 ms on small pages. |
+| **Huge pages** | The same run, switched over, had mostly 40 to 230 ms; the hosts' other load changed too. Marking and applying both miss the cache at every step. |
+| Ask for huge pages from inside the program | Go offers no call for it, and one would have to find the heap's addresses behind the runtime's back. It is a setting of the machine in the sizing guide. |
+| **Stop copying garbage that is not yet due** | Once deleting began, at minute 10, the p99 went back to 300 to 500 ms. Each deletion copied the rest of its table's last chunk, and the next job copied it again. |

@@ -10,7 +10,7 @@ A client must leave a paused node in about 1 s. gRPC's keepalive cannot go below
 - **One large message is in transit.** A 500 KB result on a link of 100 KB/s holds the pings behind it for 5 s.
   The client leaves, resends, and never finishes.
 
-Both were foreseen, not met. Each has a test. The options below were weighed on paper, and only the chosen ones built.
+The limit was 1 s, and is [now 750 ms](catching-up.md). Both cases were foreseen, not met. Each has a test. The options below were weighed on paper, and only the chosen ones built.
 
 ## The paused client
 
@@ -26,7 +26,7 @@ That was wrong for a starved process, whose timers go first, until [each tick yi
 | Count bytes on the socket | Exact for downloads. But a user's dialer replaces ours, and the kernel takes megabytes of an upload at once. |
 | Allow time for the bytes sent | The size of an answer is not known. And a busy client, whose frames are large, would be the slowest to leave a dead node. |
 | Double the limit at every silence | After a long partition it would take a minute to leave the next dead node. |
-| **Double it only when a node answered and then fell silent within 2 s** | That is what a large message looks like on each new stream, and what a dead or cut-off node does not. It is back at 1 s after 10 s without a gap. |
+| **Double it only when a node answered and then fell silent within 2 s** | That is what a large message looks like on each new stream, and what a dead or cut-off node does not. It is back at its first value after 10 s without a gap. |
 
 The price: a large message is sent about log2(its seconds) + 2 times, and a client that meets a fault just after
 connecting allows 2 s for the next one.
