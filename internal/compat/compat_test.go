@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,10 +21,8 @@ import (
 	"github.com/quarrystone/tamp/internal/logstore"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/replica"
-	"github.com/quarrystone/tamp/internal/store/storetest"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 var redescribe = flag.Bool("redescribe", false, "rewrite the descriptions, after a change of wording or a new field; read the diff")
@@ -56,9 +53,7 @@ func TestOldDataFoldersHoldWhatTheyDid(t *testing.T) {
 		must(t, err)
 		expect(t, fixture, "member", line("member", identity))
 		for shard := range identity.Genesis.Shards {
-			log, boot, err := folder.OpenLog(shard)
-			must(t, err)
-			must(t, log.Close())
+			boot := bootOf(t, folder, shard)
 			snapshot := replay(t, folder, shard, replica.Boot{State: boot.State})
 			expect(t, fixture, fmt.Sprint("snapshot-", shard), line("log", boot.State)+describe(t, snapshot))
 			expect(t, fixture, fmt.Sprint("shard-", shard), describe(t, replay(t, folder, shard, boot)))
@@ -83,15 +78,12 @@ func TestANodeServesAnOldDataFolder(t *testing.T) {
 
 func TestOldBackupsHoldWhatTheyDidAndRestore(t *testing.T) {
 	eachFixture(t, func(t *testing.T, fixture string) {
-		settings := &tampv1.Settings{Store: storetest.Start(t).Store}
-		t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
-		t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
-		upload(t, settings.Store, os.DirFS(filepath.Join(fixture, "bucket")))
+		settings := &tampv1.Settings{Store: oldStore(t, fixture)}
 		vault, err := backup.Open(settings)
 		must(t, err)
 		defer vault.Close()
 		list, err := vault.List(t.Context())
-		if err != nil || len(list) != 1 || !list[0].Complete() {
+		if err != nil || len(list) != 1 || !list[0].Complete() || !list[0].Exported || len(list[0].RestoredAs) != 1 {
 			t.Fatal(list, err)
 		}
 		seed := backup.Seed(t.Context(), &tampv1.Genesis{
@@ -139,33 +131,30 @@ func read(t *testing.T, n *node.Node, shard uint32, f func(*catalog.Catalog)) {
 	}
 }
 
-func upload(t *testing.T, config *tampv1.Store, objects fs.FS) {
-	store, err := s3store.Open(config)
+func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
+	log, boot, err := folder.OpenLog(shard)
 	must(t, err)
-	defer store.Close()
-	must(t, fs.WalkDir(objects, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		data, err := fs.ReadFile(objects, path)
-		must(t, err)
-		return store.Put(t.Context(), path, bytes.NewReader(data), int64(len(data)))
-	}))
+	must(t, log.Close())
+	return boot
 }
 
-// The first byte of a log entry that holds commands.
-const commandsEntry = 1
+func decode(t *testing.T, log []*wire.LogEntry) (entries []*wire.Entry) {
+	for _, e := range log {
+		if len(e.Data) > 0 {
+			entry := &wire.Entry{}
+			must(t, entry.UnmarshalVT(e.Data[1:]))
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
 
 func replay(t *testing.T, folder *logstore.Folder, shard uint32, boot replica.Boot) *catalog.Catalog {
 	loaded, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return catalog.Load(r) })
 	must(t, err)
 	c, _ := loaded.(*catalog.Catalog)
-	for _, e := range boot.Entries {
-		if len(e.Data) > 0 {
-			entry := &wire.Entry{}
-			must(t, entry.UnmarshalVT(e.Data[1:]))
-			c.Apply(entry)
-		}
+	for _, entry := range decode(t, boot.Entries) {
+		c.Apply(entry)
 	}
 	return c
 }
