@@ -22,7 +22,8 @@ is not replicated: losing it costs one lease's wait, never safety.
 **Offers.** Planning is lazy, so the leader does not know how many jobs there are. Offering "backlog divided
 by fan-in" would wake 20,000 waiters for one job, since most of a backlog is runs at rest. The offer is the
 number of unexamined hints plus twice the grants in flight, and is made only once a real job has been found.
-One hint that stands for a whole backlog then opens like TCP's slow start.
+One hint that stands for a whole backlog then opens like TCP's slow start, from a guess of up to 512 jobs.
+From 1, it [made starts late on slow disks](a-late-start.md#a-fault-found-on-the-way).
 
 **Liveness.** A job goes to the session heard most recently, and never to one silent for 600 ms. A frozen
 worker can still take a job in that window; `docs/guarantees.md` says so.

@@ -119,9 +119,9 @@ func (t *table) enqueue() {
 // which case it should be asked again after SetTime.
 func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 	for _, f := range d.formats {
-		if _, ok := d.next(f); ok {
+		if c, ok := d.next(f); ok {
 			// One hint may stand for a whole backlog, so the offer also grows with what was just taken.
-			jobs := min(f.chances+2*f.tentative, 1<<30)
+			jobs := min(max(f.chances+2*f.tentative, c.alike), 1<<30)
 			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(jobs), Rate: uint32(f.recent / rateMemory.Seconds())})
 		}
 	}
@@ -134,6 +134,7 @@ type choice struct {
 	hint   hint
 	inputs []catalog.Run
 	beyond *catalog.Run // The free run after the inputs, if there is one.
+	alike  int          // About how many jobs the same stretch holds.
 }
 
 // next finds the job that should start next, and leaves its table first in turn.

@@ -6,6 +6,10 @@ import (
 	"github.com/quarrystone/tamp/internal/catalog"
 )
 
+// A stretch whose end is out of sight may be the table's whole backlog. A guess that is too low costs
+// a log entry for each tripling, and one that is too high costs only claims that find no job.
+const maxGuessedJobs = 512
+
 // pressureRuns is how long a stretch may grow before it is merged even though no sizes are similar.
 // It leaves room for the tiers of sizes, which are more at a small fan-in, and bounds how far a hint is examined.
 func pressureRuns(fanIn int) int { return max(4*fanIn, 160/fanIn) }
@@ -27,7 +31,10 @@ func (d *Dispatcher) examine(t *table, h hint) (choice, bool) {
 		d.rest(t, h, stretch)
 		return choice{}, false
 	}
-	c := choice{hint: h, inputs: stretch[first : first+n]}
+	c := choice{hint: h, inputs: stretch[first : first+n], alike: len(stretch) / fanIn}
+	if len(stretch) >= pressureRuns(fanIn) {
+		c.alike = int(min(t.Backlog()/uint64(fanIn), maxGuessedJobs))
+	}
 	if first+n < len(stretch) {
 		c.beyond = &stretch[first+n]
 	}
