@@ -18,6 +18,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,9 +38,10 @@ type engine struct {
 }
 
 func main() {
+	signal.Ignore(syscall.SIGPIPE) // So that a scan piped to head still releases its pin.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := command(ctx, os.Args[1:], os.Stdout)
-	if stop(); err != nil {
+	if stop(); err != nil && !errors.Is(err, syscall.EPIPE) {
 		fmt.Fprintln(os.Stderr, "engine:", err)
 		os.Exit(1)
 	}
