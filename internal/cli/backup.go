@@ -38,6 +38,10 @@ func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (*backup.Vau
 	if err := cluster.stream(ctx, func(conn *connection) error { node = conn.node; return nil }); err != nil {
 		return nil, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
 	}
+	return openVault(node)
+}
+
+func openVault(node *tampv1.NodeStatus) (*backup.Vault, error) {
 	options, err := storeOptions(node)
 	if err != nil {
 		return nil, err
@@ -219,6 +223,7 @@ type backupDeleteCmd struct {
 	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
 	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
 	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although its cluster may then delete files that the manifest names."`
+	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
 	vaultFlags
 	connectFlags
 }
@@ -248,6 +253,10 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster from deleting the manifest's files; "+
 				"once nothing reads them, or that cluster can never run again, add --exported", in.ID)
 		}
+	}
+	if c.Backup != infos[0].ID.String() && !c.Yes {
+		return fmt.Errorf("nothing was deleted: this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
+			c.Backup, plural(len(infos), "backup"), infos[len(infos)-1].ID)
 	}
 	for _, in := range infos {
 		if err := vault.Delete(ctx, in); err != nil {

@@ -3,9 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/verify"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -50,8 +55,9 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 
 type configSetCmd struct {
 	settingFlags  `group:"Changes"`
-	StoreEndpoint string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. No file is moved. Restart the workers afterwards."`
+	StoreEndpoint string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Restart the workers afterwards."`
 	StoreRegion   string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
+	AllowMissing  bool   `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
 	connectFlags
 	jsonFlag
 }
@@ -62,7 +68,7 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	if proto.Size(change) == 0 && !changesStore {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
-	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+	return c.stream(ctx, func(conn *connection) error {
 		if old := conn.node.Settings.GetStore(); changesStore {
 			change.Store = &tampv1.Store{
 				Endpoint: cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
@@ -72,13 +78,65 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 			if _, err := s3store.Open(change.Store); err != nil {
 				return usageError{err}
 			}
+			if conn.hasStore() && !c.AllowMissing {
+				if err := checkNewStore(ctx, conn, change.Store); err != nil {
+					return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
+				}
+			}
 		}
+		ctx, cancel := conn.bound(ctx)
+		defer cancel()
 		settings, err := conn.Configure(ctx, change)
 		if err != nil {
 			return err
 		}
 		return printSettings(out, settings, c.JSON)
 	})
+}
+
+// checkNewStore comes first because the cluster takes what a store lacks for deleted. It would quarantine
+// the tables' runs, and let go of the backups' files, which changing back would not undo.
+func checkNewStore(ctx context.Context, conn *connection, store *tampv1.Store) error {
+	moved := proto.CloneOf(conn.node)
+	moved.Settings.Store = store
+	var lacking []string
+	_, err := verifyTables(ctx, conn, moved, verify.Config{Found: func(f verify.Finding) {
+		if f.Kind != verify.Unknown {
+			lacking = append(lacking, f.Path)
+		}
+	}}, nil)
+	if err != nil {
+		return fmt.Errorf("cannot look in %s: %w", store.Endpoint, err)
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("%s lacks %s of the tables, such as %s", store.Endpoint, plural(len(lacking), "file"), slices.Min(lacking))
+	}
+	return checkNewestBackup(ctx, conn, moved)
+}
+
+func checkNewestBackup(ctx context.Context, conn *connection, moved *tampv1.NodeStatus) error {
+	asking, cancel := conn.bound(ctx)
+	defer cancel()
+	status, err := conn.Overview(asking, conn.address, "")
+	if err != nil {
+		return err
+	}
+	vault, err := openVault(moved)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	stored, err := vault.List(ctx)
+	if err != nil {
+		return err
+	}
+	for _, shard := range status.Shards {
+		newest := backup.ID{Number: shard.BackupUnixMs}
+		if newest.Number != 0 && !slices.ContainsFunc(stored, func(in backup.Info) bool { return in.ID.Number == newest.Number && in.Complete() }) {
+			return fmt.Errorf("%s lacks the newest backup, of %s", moved.Settings.Store.Endpoint, newest.Time().Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {

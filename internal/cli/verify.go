@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/verify"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type verifyCmd struct {
@@ -21,24 +22,9 @@ func (*verifyCmd) Help() string {
 
 func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 	return c.stream(ctx, func(conn *connection) error {
-		store, err := openStore(conn.node)
-		if err != nil {
-			return err
-		}
-		defer store.Close()
-		names, whole := c.Tables, len(c.Tables) == 0
-		if whole {
-			tables, err := tableChoice{All: true}.find(ctx, conn)
-			if err != nil {
-				return err
-			}
-			for _, t := range tables {
-				names = append(names, t.Spec.Name)
-			}
-		}
 		found := map[string]int{}
 		var printErr error
-		config := verify.Config{Client: conn.Client, Store: store, Root: conn.node.Settings.GetRoot(), Timeout: c.Timeout, Found: func(f verify.Finding) {
+		config := verify.Config{Found: func(f verify.Finding) {
 			if found[f.Kind]++; printErr == nil {
 				printErr = c.print(out, f)
 			}
@@ -46,7 +32,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 		if c.Contents {
 			config.Formats = formats
 		}
-		totals, err := verify.Run(ctx, config, names, whole)
+		totals, err := verifyTables(ctx, conn, conn.node, config, c.Tables)
 		if err = errors.Join(err, printErr); err != nil {
 			return fmt.Errorf("the check is incomplete: %w", err)
 		}
@@ -62,6 +48,27 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 		}
 		return nil
 	})
+}
+
+// verifyTables compares some tables, or else all, with the store that a node's settings name.
+func verifyTables(ctx context.Context, conn *connection, node *tampv1.NodeStatus, config verify.Config, names []string) (verify.Totals, error) {
+	store, err := openStore(node)
+	if err != nil {
+		return verify.Totals{}, err
+	}
+	defer store.Close()
+	whole := len(names) == 0
+	if whole {
+		tables, err := tableChoice{All: true}.find(ctx, conn)
+		if err != nil {
+			return verify.Totals{}, err
+		}
+		for _, t := range tables {
+			names = append(names, t.Spec.Name)
+		}
+	}
+	config.Client, config.Store, config.Root, config.Timeout = conn.Client, store, node.Settings.GetRoot(), conn.timeout
+	return verify.Run(ctx, config, names, whole)
 }
 
 func (c *verifyCmd) print(out *console, f verify.Finding) error {
