@@ -98,11 +98,15 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 	return "", nil, fmt.Errorf("found no cluster:\n  %s\n%s", strings.Join(states, "\n  "), next)
 }
 
+// notListening goes by the text, since gRPC gives the cause only so, wrapped three deep.
+func notListening(err error) bool {
+	return err != nil && strings.Contains(err.Error(), syscall.ECONNREFUSED.Error())
+}
+
 // trouble words a failed question, which has no outcome to be unsure of.
 func trouble(err error) string {
 	text := strings.Trim(strings.TrimPrefix(err.Error(), client.ErrUnknown.Error()), ":; ()")
-	// gRPC gives the cause only as text, wrapped three deep.
-	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, syscall.ECONNREFUSED.Error()) {
+	if address, _, _ := strings.Cut(text, ": "); notListening(err) {
 		return "nothing is listening at " + address
 	}
 	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, "server preface") {

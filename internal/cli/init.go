@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
+
+const nodeStartup = 5 * time.Second
 
 type initCmd struct {
 	Nodes addresses `arg:"" name:"addr" help:"The address of each \"tamp server\", as the others and the clients reach it. They are named n1, n2 and so on."`
@@ -66,6 +69,9 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
+	if err := awaitListeners(ctx, cl, nodes); err != nil {
+		return err
+	}
 	genesis, err := cl.Init(ctx, options)
 	if err != nil {
 		return err
@@ -80,6 +86,20 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintln(out.stdout, "Deleting is paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting")
 	}
 	return nil
+}
+
+// awaitListeners lets a script start the nodes and init them without a pause.
+func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) error {
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		_, errs := admin.StatusOfEach(ctx, cl, nodes)
+		i := slices.IndexFunc(errs, notListening)
+		if i < 0 {
+			return nil
+		}
+		if time.Since(start) > nodeStartup {
+			return fmt.Errorf(`nothing was changed, because init needs every member to be up: %s; start "tamp server" there`, trouble(errs[i]))
+		}
+	}
 }
 
 type restoreFlags struct {

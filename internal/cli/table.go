@@ -56,7 +56,7 @@ type tableCreateCmd struct {
 	tableArg
 	Format        string `default:"sstable" help:"The files' format. Only workers that declare it get the table's jobs."`
 	FormatOptions string `placeholder:"TEXT" help:"Passed to the format's writer and merger."`
-	AppendOnly    bool   `help:"Keep every row. By default a key's newest row hides the others."`
+	AppendOnly    bool   `help:"Keep every row, as a Parquet table always does. By default a key's newest row hides the others."`
 	policyFlags
 	connectFlags
 	jsonFlag
@@ -64,7 +64,7 @@ type tableCreateCmd struct {
 
 func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy()}
-	if c.AppendOnly {
+	if c.AppendOnly || c.Format == parquet.Name {
 		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
 	}
 	f, notBuiltIn := formatOf(spec)
