@@ -74,6 +74,19 @@ func TestOldBackupsExpireAndTheStoreKeepsOnlyWhatIsNamed(t *testing.T) {
 	must(t, err)
 }
 
+func TestAClaimThatComesTooLateIsWithdrawnOnlyIfTheBackupIsGone(t *testing.T) {
+	r := start(t, local.Config{Shards: 1})
+	id := backup.ID{Cluster: 7, Number: 1}
+	if err := r.vault.ClaimForExport(r.ctx, id); err == nil || len(r.backups()) > 0 {
+		t.Fatalf("a claim on an expired backup gave %v, and left %+v", err, r.backups())
+	}
+	// An expiry that met an earlier claim has unmarked this one, and stopped there.
+	must(t, r.store.Put(r.ctx, "tamp/backups/"+id.String()+"/shard-0-of-1", strings.NewReader("x"), 1))
+	if err := r.vault.ClaimForExport(r.ctx, id); err == nil || !r.backups()[0].Exported {
+		t.Fatalf("a claim on an unmarked backup gave %v, and left %+v", err, r.backups())
+	}
+}
+
 func TestABackupOutlivesItsLeader(t *testing.T) {
 	r := start(t, local.Config{Shards: 2, Workers: 1, Settings: &tampv1.Settings{DeleteDelayMs: 1}})
 	tables := r.createTables(3)

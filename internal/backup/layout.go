@@ -11,6 +11,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -205,7 +206,11 @@ func (v *Vault) claim(ctx context.Context, id ID, name string) error {
 	if err := v.mark(ctx, id, name); err != nil {
 		return err
 	}
-	_, err := v.FindComplete(ctx, id)
+	in, err := v.FindComplete(ctx, id)
+	// A backup that has lost a part has expired. While it has them all, another's claim of this name may have succeeded.
+	if len(in.paths) > 0 && !in.hasParts() {
+		err = errors.Join(err, v.delete(ctx, v.path(id, name)))
+	}
 	return err
 }
 
