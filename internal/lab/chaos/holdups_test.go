@@ -8,8 +8,8 @@ import (
 )
 
 func TestABrokenBoundIsToldWhatWasHeldUp(t *testing.T) {
-	ms := func(from, to time.Duration) check.Wait {
-		return check.Wait{From: from * time.Millisecond, To: to * time.Millisecond}
+	ms := func(from, to int) check.Wait {
+		return check.Wait{From: time.Duration(from) * time.Millisecond, To: time.Duration(to) * time.Millisecond}
 	}
 	// One long write is seen by several probes.
 	seen := holdups{{"lab", "core", ms(0, 130)}, {"n1", "write", ms(200, 300)}, {"n1", "write", ms(200, 400)}, {"n1", "write", ms(900, 2000)}}
