@@ -8,6 +8,7 @@ A caveat in the docs protects only those who read it. Each was reread with one q
 | An override can lose a revocation | Let its holder in | It suspends them all, until `tamp credential resume` |
 | Pause deleting before an export | Printed a note, under a manifest whose files could go in 10 minutes | It refuses without `--unpaused` |
 | None: a dropped table's pause ends | Dropping an exported table from the old cluster deleted the new one's files | The drop is refused until deleting is resumed. The apply checks, since a check at the door could race a pause. |
+| Never resume an exported table | `tamp resume --all --deleting`, which the runbook gives after every override, resumed it | The export marks the table, and the apply refuses to resume its deleting. `--all` passes it by. Remembering who paused it was the other option, but an operator's pause before an export looks like any other. |
 | An exported backup holds its files only until it expires | A running cluster deleted them a day later | The export marks the backup as a restore does |
 | A path is imported once, so check the store first | Made a wrong size permanent | It checks |
 | A merger program has the store's keys | One that logs its environment showed them to every reader, in `tamp jobs` | It has no `AWS_` variable |

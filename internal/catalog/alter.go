@@ -59,8 +59,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	fingerprint := xxhash.Sum64(encoded)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
+	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
-		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused
+		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported
 		if asAsked && (fingerprint == t.lastAlter || (!removesRows(req) && req.GetMerge() == nil)) {
 			return &wire.Outcome{Table: t.Info()}
 		}
@@ -69,6 +70,10 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	if req.GetMerge() != nil && spec.GetPolicy().GetOwnPlanner() {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q takes its jobs from its engine's own planner, so submit them there", req.GetTable())
+	}
+	if exported && !deletingPaused {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
+			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
@@ -93,7 +98,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
 	}
-	t.mergingPaused, t.deletingPaused = mergingPaused, deletingPaused
+	t.mergingPaused, t.deletingPaused, t.exported = mergingPaused, deletingPaused, exported
 	c.unblockGarbage(t)
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)

@@ -63,7 +63,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	c.lastTable++
 	t := c.addTable(c.tableID(c.lastTable), h.GetSpec())
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
-	t.dropped, t.mergingPaused, t.deletingPaused = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused()
+	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.lastAlter = h.GetForced(), h.GetLastAlter()
 	c.setRetention(t, h.GetRetention())

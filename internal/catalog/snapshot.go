@@ -146,7 +146,7 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 func (w *snapshotWriter) table(im *Image) {
 	header := &wire.TableHeader{
 		Spec: im.spec, Version: im.version, LastPosition: im.lastPosition,
-		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Revision: im.revision,
+		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Exported: im.exported, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 		Kept:      uint64(len(im.kept)),

@@ -34,6 +34,7 @@ type tableState struct {
 	dropped        bool
 	mergingPaused  bool
 	deletingPaused bool
+	exported       bool                // Only while deleting is paused.
 	retention      *tampv1.Retention   // Nil if it is off. Replaced, never changed.
 	forced         []*wire.ForcedMerge // Likewise.
 	lastAlter      uint64              // The fingerprint of the request that made this revision.
@@ -117,7 +118,7 @@ func (t *tableState) Info() *tampv1.Table {
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
 		Importing: t.importing, UnneededFiles: t.unneeded.files,
-		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Revision: t.revision, Retention: t.retention,
+		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type exportCmd struct {
 	Tables   []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
 	Backup   string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
-	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, or let the backup expire, although the cluster may then delete files that the manifest names."`
+	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
 	vaultFlags
 	connectFlags
 }
@@ -33,13 +33,10 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 && conn.hasStore() && !c.Unpaused {
-			which := "--all"
-			if len(c.Tables) > 0 {
-				which = "TABLE..."
+		if conn.hasStore() && !c.Unpaused {
+			if err := c.keepFiles(ctx, conn, tables); err != nil {
+				return fmt.Errorf("nothing was exported: %w. If nothing will read the files, add --unpaused", err)
 			}
-			return fmt.Errorf("nothing was exported: deleting is on in table %q, so this cluster could delete files that the manifest names. "+
-				`Run "tamp pause %s --merging --deleting" first. If nothing will read the files, add --unpaused`, tables[i].Spec.Name, which)
 		}
 		w := manifest.NewWriter(out.stdout)
 		var files uint64
@@ -56,6 +53,23 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stderr, "Exported %s of %s.\n", plural(files, "file"), plural(len(tables), "table"))
 		return nil
 	})
+}
+
+// keepFiles marks paused tables, so that no routine resume can delete what the manifest will name.
+func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*tampv1.Table) error {
+	if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 {
+		which := "--all"
+		if len(c.Tables) > 0 {
+			which = "TABLE..."
+		}
+		return fmt.Errorf("deleting is on in table %q, so this cluster could delete files that the manifest names. "+
+			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
+	}
+	unmarked := slices.DeleteFunc(slices.Clone(tables), (*tampv1.Table).GetExported)
+	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, unmarked); err != nil {
+		return fmt.Errorf("marking the tables as exported: %w", err)
+	}
+	return nil
 }
 
 // exportTable takes the listing whole, so that a slow reader of the output or a failover cannot break it off.

@@ -55,54 +55,59 @@ type switchFlags struct {
 	connectFlags
 }
 
-type (
-	pauseCmd  struct{ switchFlags }
-	resumeCmd struct{ switchFlags }
-)
+type pauseCmd struct{ switchFlags }
+
+type resumeCmd struct {
+	switchFlags
+	Exported bool `commandLineOnly:"" help:"Resume deleting in exported tables too, although a cluster that imported them may then lose files."`
+}
 
 func (*pauseCmd) Help() string {
 	return "Running jobs may still commit, and a round of deletes that has begun may still finish."
 }
 
-func (c *pauseCmd) Run(ctx context.Context, out *console) error  { return c.set(ctx, out, true) }
-func (c *resumeCmd) Run(ctx context.Context, out *console) error { return c.set(ctx, out, false) }
+func (c *pauseCmd) Run(ctx context.Context, out *console) error { return c.set(ctx, out, true, nil) }
 
-func (c *switchFlags) set(ctx context.Context, out *console, paused bool) error {
+func (c *resumeCmd) Run(ctx context.Context, out *console) error {
+	if !c.Exported {
+		return c.set(ctx, out, false, nil)
+	}
+	if !c.Deleting {
+		return usagef("--exported needs --deleting")
+	}
+	return c.set(ctx, out, false, new(false))
+}
+
+func (c *switchFlags) set(ctx context.Context, out *console, paused bool, exported *bool) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	what, merging, deleting := "Merging and deleting are", &paused, &paused
+	what, want := "Merging and deleting are", switches{&paused, &paused, exported}
 	if !c.Deleting {
-		what, deleting = "Merging is", nil
+		what, want.deletingPaused = "Merging is", nil
 	} else if !c.Merging {
-		what, merging = "Deleting is", nil
+		what, want.mergingPaused = "Deleting is", nil
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		tables, err := c.find(ctx, conn)
 		if err != nil {
 			return err
 		}
-		var done, notDeleting atomic.Int64
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelAlters)
-		for _, t := range tables {
-			group.Go(func() error {
-				t, err := setSwitches(ctx, conn, t, merging, deleting)
-				if t != nil {
-					done.Add(1)
-				}
-				if t.GetDeletingPaused() {
-					notDeleting.Add(1)
-				}
-				return err
-			})
+		found := len(tables)
+		// The cluster would refuse these. Only those that were named are worth an error.
+		if c.Deleting && !paused && exported == nil && len(c.Tables) == 0 {
+			tables = slices.DeleteFunc(tables, (*tampv1.Table).GetExported)
 		}
-		if err := group.Wait(); err != nil {
-			return fmt.Errorf("%s of %s are done, and repeating this is safe: %w", count(done.Load()), plural(len(tables), "table"), err)
+		done, notDeleting, err := want.setAll(ctx, conn, tables)
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), plural(done.Load(), "table"))
-		if n := notDeleting.Load(); n > 0 && !paused {
-			fmt.Fprintf(out.stderr, "tamp: note: deleting is still paused for %s. Add --deleting to resume that.\n", plural(n, "table"))
+		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), plural(done, "table"))
+		if n := found - len(tables); n > 0 {
+			fmt.Fprintf(out.stderr, "tamp: note: left alone: %s that had been exported. If no cluster needs the files, add --exported.\n", plural(n, "table"))
+		}
+		if notDeleting > 0 && !paused {
+			fmt.Fprintf(out.stderr, "tamp: note: deleting is still paused for %s. Add --deleting to resume that.\n", plural(notDeleting, "table"))
 		}
 		return nil
 	})
@@ -115,13 +120,42 @@ func switchWord(paused bool) string {
 	return "on"
 }
 
-// setSwitches returns nil for a table that is gone. Retention raises revisions as it goes, so a conflict is
+// switches are changes to a table. Nil leaves one as it is.
+type switches struct{ mergingPaused, deletingPaused, exported *bool }
+
+// setAll counts the tables that still exist, and those of them whose deleting is then paused.
+func (s switches) setAll(ctx context.Context, conn *connection, tables []*tampv1.Table) (int64, int64, error) {
+	var done, notDeleting atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelAlters)
+	for _, t := range tables {
+		group.Go(func() error {
+			t, err := s.set(ctx, conn, t)
+			if t != nil {
+				done.Add(1)
+			}
+			if t.GetDeletingPaused() {
+				notDeleting.Add(1)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, 0, fmt.Errorf("%s of %s are done, and repeating this is safe: %w", count(done.Load()), plural(len(tables), "table"), err)
+	}
+	return done.Load(), notDeleting.Load(), nil
+}
+
+// set returns nil for a table that is gone. Retention raises revisions as it goes, so a conflict is
 // tried again, unless it was the switches that somebody changed.
-func setSwitches(ctx context.Context, conn *connection, t *tampv1.Table, merging, deleting *bool) (*tampv1.Table, error) {
+func (s switches) set(ctx context.Context, conn *connection, t *tampv1.Table) (*tampv1.Table, error) {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
 	for {
-		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Spec.Name, Id: t.Id, Revision: t.Revision, MergingPaused: merging, DeletingPaused: deleting})
+		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{
+			Table: t.Spec.Name, Id: t.Id, Revision: t.Revision,
+			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported,
+		})
 		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 			return nil, nil
 		}
@@ -129,7 +163,7 @@ func setSwitches(ctx context.Context, conn *connection, t *tampv1.Table, merging
 			return after, err
 		}
 		now, _ := conn.GetTable(ctx, t.Spec.Name) // If this fails, the conflict stands.
-		if now.GetId() != t.Id || now.Revision == t.Revision || now.MergingPaused != t.MergingPaused || now.DeletingPaused != t.DeletingPaused {
+		if now.GetId() != t.Id || now.Revision == t.Revision || now.MergingPaused != t.MergingPaused || now.DeletingPaused != t.DeletingPaused || now.Exported != t.Exported {
 			return nil, err
 		}
 		t = now

@@ -166,7 +166,11 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
 	g.row("garbage", fmt.Sprintf("%s, %s held", plural(t.GarbageFiles, "file"), count(t.HeldFiles)))
 	g.row("merging", switchWord(t.MergingPaused))
-	g.row("deleting", switchWord(t.DeletingPaused))
+	if t.Exported {
+		g.row("deleting", "paused, and exported")
+	} else {
+		g.row("deleting", switchWord(t.DeletingPaused))
+	}
 	g.row("retention", describeRetention(t.Retention))
 	g.row("fan-in", policy.GetFanIn())
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))

@@ -336,6 +336,7 @@ type TableHeader struct {
 	Retention     *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
 	Forced        []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
 	LastAlter     uint64         `protobuf:"fixed64,13,opt,name=last_alter,json=lastAlter,proto3" json:"last_alter,omitempty"`
+	Exported      bool           `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +488,13 @@ func (x *TableHeader) GetLastAlter() uint64 {
 		return x.LastAlter
 	}
 	return 0
+}
+
+func (x *TableHeader) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
 }
 
 // In these cells, the runs up to a position are merged without waiting.
@@ -1159,7 +1167,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xeb\x04\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x87\x05\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1179,7 +1187,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12\x1d\n" +
 	"\n" +
-	"last_alter\x18\r \x01(\x06R\tlastAlter\"M\n" +
+	"last_alter\x18\r \x01(\x06R\tlastAlter\x12\x1a\n" +
+	"\bexported\x18\x0e \x01(\bR\bexported\"M\n" +
 	"\vForcedMerge\x12$\n" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\":\n" +

@@ -315,6 +315,16 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Exported {
+		i--
+		if m.Exported {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LastAlter != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastAlter))
@@ -1201,6 +1211,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.LastAlter != 0 {
 		n += 9
+	}
+	if m.Exported {
+		n += 2
 	}
 	if m.ImportedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRuns))
@@ -2450,6 +2463,26 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastAlter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exported = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRuns", wireType)

@@ -329,7 +329,9 @@ type Table struct {
 	// Imported objects that the table no longer needs. They stay until an operator releases them.
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
 	// Unset if the table keeps every window.
-	Retention     *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
+	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
+	// A manifest names its files, so its deleting stays paused.
+	Exported      bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Table) GetRetention() *Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *Table) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
 }
 
 // How long a table keeps its windows, which it reads as Unix seconds.
@@ -1070,7 +1079,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\x8b\x04\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xa7\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1090,7 +1099,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12\x1c\n" +
 	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x120\n" +
-	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\"=\n" +
+	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
+	"\bexported\x18\x10 \x01(\bR\bexported\"=\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\":\n" +

@@ -910,7 +910,9 @@ type AlterTableRequest struct {
 	Drop   *Cells       `protobuf:"bytes,9,opt,name=drop,proto3" json:"drop,omitempty"`
 	Remove *FileRemoval `protobuf:"bytes,10,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Merges the runs that these cells now have, without waiting for more or similar ones.
-	Merge         *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
+	Merge *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
+	// A request that would leave a table exported, and its deleting on, is a conflict.
+	Exported      *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1022,13 @@ func (x *AlterTableRequest) GetMerge() *Cells {
 		return x.Merge
 	}
 	return nil
+}
+
+func (x *AlterTableRequest) GetExported() bool {
+	if x != nil && x.Exported != nil {
+		return *x.Exported
+	}
+	return false
 }
 
 // Takes one live file, and so its rows, out of a table.
@@ -2010,7 +2019,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01B\r\n" +
-	"\v_dropped_id\"\xd0\x03\n" +
+	"\v_dropped_id\"\xfe\x03\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2023,9 +2032,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
-	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05mergeB\x11\n" +
+	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
+	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01B\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
-	"\x10_deleting_paused\"p\n" +
+	"\x10_deleting_pausedB\v\n" +
+	"\t_exported\"p\n" +
 	"\vFileRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
