@@ -25,3 +25,19 @@ schema elements back into the footer that it wrote. Statistics that its ordering
   would have named it as bad. Missing Arrow fields are now derived from the Parquet types.
 - pyarrow 25 writes version 2 pages with no values, and parquet-go panics on them, in v0.32.1 and in v0.34.1. I assumed that they only end a chunk, but 29 of 60 files written with random
   page settings still failed. The reader now passes over such a page, and the chunk's count of values shows that nothing was lost. All 60 then merged.
+
+## What a check of parquet-go found
+
+A digest cannot catch a decoder's mistake, since the same decoder made it. So outputs were compared with inputs through DuckDB and pyarrow, this time with values
+of every width. The earlier interop cases had small, regular numbers and few pages.
+
+| Assumption | Found | Now |
+| --- | --- | --- |
+| A page decodes rightly or fails | **A merge changed values silently.** DuckDB 1.5 with `parquet_version v2` writes INT32 deltas of 33 bits, which the format forbids, and parquet-go (v0.32.1 and v0.34.2) unpacks them as other numbers: 99,999 of 100,000 random values. It also refused an unsigned first value of 2^31 or more. | Such chunks are read as INT64 and cut. Refusing them would have refused nearly all of DuckDB's version 2 files, and parquet-go lets no standard encoding be replaced. |
+| A page index has bounds for each page | A fixed-length column, such as a UUID, got none for a page of nulls, so later pages had others' bounds | Fixed by going to v0.34.2 |
+| A page's maximum is at least its values | Not for values that start with sixteen `ff` | The same |
+| Bounds are valid values | They were cut at 16 bytes, even inside a character | They are cut at 4 KiB |
+| Field ids survive | parquet-go cannot tell 0 from none, and DuckDB's `FIELD_IDS 'auto'` starts at 0 | Documented. Keeping it would take a footer codec of our own. |
+
+These held: the order of row groups' bounds for unsigned, decimal and fixed-length columns; page checksums are verified; encrypted files are refused with either kind of footer;
+VARIANT and GEOMETRY columns survive. After the fixes, 600 files with random encodings, widths, nulls and page sizes merged to the same values.

@@ -28,9 +28,10 @@ const (
 
 type reader struct {
 	file io.ReaderAt
-	// groups are those not yet opened, and footers their metadata.
-	groups  []parquet.RowGroup
-	footers []footer.RowGroup
+	// opened counts the groups that have been. footers has their metadata.
+	groups, widened []parquet.RowGroup
+	footers         []footer.RowGroup
+	opened          int
 	// left counts the rows of the open row group.
 	left   int64
 	leaves []leafReader
@@ -51,6 +52,9 @@ func (c *codec) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
 		return nil, err
 	}
 	r := &reader{file: file, groups: f.RowGroups(), footers: f.Metadata().RowGroups}
+	if r.widened, err = widenedGroups(f); err != nil {
+		return nil, err
+	}
 	first := map[*column]int{}
 	for _, column := range s.columns {
 		first[column] = len(r.leaves)
@@ -122,16 +126,20 @@ func (r *reader) nextGroup() error {
 	if err := r.Close(); err != nil {
 		return err
 	}
-	if len(r.groups) == 0 {
+	if r.opened == len(r.groups) {
 		return io.EOF
 	}
-	group, chunks := r.groups[0], r.footers[0].Columns
-	r.groups, r.footers, r.left = r.groups[1:], r.footers[1:], group.NumRows()
-	if len(group.ColumnChunks()) != len(r.leaves) {
+	g := r.opened
+	r.opened, r.left = g+1, r.groups[g].NumRows()
+	if len(r.groups[g].ColumnChunks()) != len(r.leaves) {
 		return errors.New("a row group has other columns than the schema")
 	}
-	for i, chunk := range group.ColumnChunks() {
-		r.leaves[i].open(chunk.(*parquet.FileColumnChunk), r.file, chunks[i].MetaData.TotalCompressedSize)
+	for i, described := range r.footers[g].Columns {
+		group := r.groups[g]
+		if onlyInt32Deltas(described) {
+			group = r.widened[g]
+		}
+		r.leaves[i].open(group.ColumnChunks()[i].(*parquet.FileColumnChunk), r.file, described.MetaData.TotalCompressedSize)
 	}
 	return nil
 }
@@ -250,9 +258,12 @@ func (l *leafReader) appendRow(value []byte) ([]byte, error) {
 		value = append(binary.AppendUvarint(value, uint64(v.DefinitionLevel())+1), byte(v.RepetitionLevel()))
 		if v.DefinitionLevel() == l.maxDefinition {
 			var plain []byte
-			if kind := v.Kind(); kind == parquet.ByteArray || kind == parquet.FixedLenByteArray {
+			switch l.Type.V {
+			case footer.ByteArray, footer.FixedLenByteArray:
 				plain = v.ByteArray()
-			} else {
+			case footer.Int32: // It may have been widened.
+				plain = binary.LittleEndian.AppendUint32(make([]byte, 0, 4), v.Uint32())
+			default:
 				plain = v.AppendBytes(make([]byte, 0, 12))
 			}
 			value = append(binary.AppendUvarint(value, uint64(len(plain))), plain...)

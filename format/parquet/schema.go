@@ -51,8 +51,10 @@ type node struct {
 	maxRepetition int
 }
 
+var skipIndexes = []parquet.FileOption{parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true)}
+
 func open(file io.ReaderAt, size int64) (*parquet.File, *schema, error) {
-	f, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	f, err := parquet.OpenFile(file, size, skipIndexes...)
 	if err != nil {
 		return nil, nil, fmt.Errorf("it is not a whole Parquet file: %w", err)
 	}

@@ -93,6 +93,8 @@ func (c *codec) NewWriter(file io.Writer) (format.Writer, error) {
 	w.file = parquet.NewGenericWriter[any](&w.sink, parquet.NewSchema(s.root.Name, root),
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.DataPageStatistics(false),
 		parquet.DictionaryMaxBytes(dictionaryBytes), parquet.WriteBufferSize(0),
+		// parquet-go would cut a page's bounds at 16 bytes, even inside a character.
+		parquet.ColumnIndexSizeLimit(func([]string) int { return maxStatisticBytes }),
 		parquet.SortingWriterConfig(parquet.SortingColumns(sorting...)))
 	return w, nil
 }
@@ -238,7 +240,6 @@ func (w *writer) Close() error {
 		return err
 	}
 	tail := w.sink.tail.Bytes()
-	const magic = "PAR1"
 	end := len(tail) - 4 - len(magic)
 	start := end - int(binary.LittleEndian.Uint32(tail[end:]))
 	var metadata footer.FileMetaData
@@ -246,13 +247,20 @@ func (w *writer) Close() error {
 		return err
 	}
 	w.restore(&metadata)
-	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &metadata)
+	tail, err := appendFooter(tail[:start], &metadata)
 	if err != nil {
 		return err
 	}
-	tail = binary.LittleEndian.AppendUint32(append(tail[:start], encoded...), uint32(len(encoded)))
-	_, err = w.sink.file.Write(append(tail, magic...))
+	_, err = w.sink.file.Write(tail)
 	return err
+}
+
+// magic begins and ends a file.
+const magic = "PAR1"
+
+func appendFooter(file []byte, metadata *footer.FileMetaData) ([]byte, error) {
+	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
+	return append(binary.LittleEndian.AppendUint32(append(file, encoded...), uint32(len(encoded))), magic...), err
 }
 
 func (w *writer) restore(metadata *footer.FileMetaData) {
