@@ -112,7 +112,7 @@ func (s *script) backup(number uint64, steps ...string) {
 	}
 }
 
-// override leaves a table whose deleting is paused, a credential that is suspended and one that was resumed.
+// override leaves a table that is paused and exported, a credential that is suspended and one that was resumed.
 func (s *script) override(round string, incarnation uint32) {
 	name, _ := s.create("overridden-"+round, "")
 	expire := &wire.Expire{Counter: s.do(`begin_ingest {table: %q}`, name).GetLease().GetToken().GetCounter()}
@@ -124,6 +124,7 @@ func (s *script) override(round string, incarnation uint32) {
 	s.do(`%s {name: "reader-%s" role: ROLE_READER digest: "%032s"}`, command, round, "r"+round)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 	s.do(`reincarnate {incarnation: %d suspend_credentials: true}`, incarnation)
+	s.alter(name, `exported: true`)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 
 	name, id := s.create("importing-"+round, "")
