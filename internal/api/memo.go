@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/tamp/internal/catalog"
 )
 
-// At this many encoded bytes the memo starts again. It also keeps the pages that they came from, which are smaller.
+// At this many encoded bytes the memo starts again. It also keeps the pages that they came from, which are mostly smaller.
 const maxMemoBytes = 16 << 20
 
 // A pieceMemo is the catalog.Memo of all of a node's listings.
