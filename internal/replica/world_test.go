@@ -121,6 +121,10 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 			w.now = end
 			return false
 		}
+		// A weakened protocol can have two members answer each other for ever, and the network duplicates that.
+		if len(w.events) > 200_000 {
+			violate("stuck: messages multiply")
+		}
 		e := heap.Pop(&w.events).(event)
 		w.now = e.at
 		e.run()
