@@ -21,9 +21,6 @@ const entryRenewals = 32 << 10
 // A new leader expires nothing for this long, while doors resend what waited in the last one's queue.
 const expiryGrace = 250 * time.Millisecond
 
-// A declined poll is remembered for at least this long, in case its claim is still on the way.
-const declineMemory = 30 * time.Second
-
 // A worker of a blocked build asks again this often, so that it stays in sight and notices an unblock.
 const blockedRetryMs = 2000
 
@@ -265,23 +262,3 @@ func (l *leader) resign() {
 		l.settle(l.unproposed)
 	}
 }
-
-// declinedClaims keeps two generations, and forgets the older as a whole.
-type declinedClaims struct {
-	newer, older map[catalog.ClaimID]bool
-	since        time.Duration
-}
-
-func (d *declinedClaims) add(now time.Duration, req *tampv1.DeclineRequest) {
-	if req == nil {
-		return
-	}
-	if d.newer == nil || now-d.since > declineMemory || len(d.newer) > 1<<20 {
-		d.newer, d.older, d.since = map[catalog.ClaimID]bool{}, d.newer, now
-	}
-	for _, call := range req.GetPolls() {
-		d.newer[catalog.ClaimID{Session: req.GetSession(), Call: call}] = true
-	}
-}
-
-func (d *declinedClaims) has(claim catalog.ClaimID) bool { return d.newer[claim] || d.older[claim] }

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"math"
+
+	"github.com/tidwall/btree"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Garbage is a table's view for the collector. What it yields is never needed again, however long
+// the collector takes to act: time only rises, and a new pin covers only files that are still live.
+type Garbage struct {
+	image       *Image
+	incarnation uint32
+	timeMs      int64
+	oldestPin   uint64
+}
+
+// A Removal is the files that one change removed from a table.
+type Removal struct {
+	// What wire.Collected calls it.
+	Number uint64
+	// Imported objects are left out, unless an operator has released them.
+	Paths []string
+	// The files that replaced them, if those are still live. Paths may go only if these exist.
+	Outputs []*tampv1.File
+}
+
+func (c *Catalog) garbageOf(t *Table) *Garbage {
+	g := &Garbage{image: t.Image(), incarnation: c.Incarnation(), timeMs: c.timeMs, oldestPin: math.MaxUint64}
+	if pin, ok := t.pins.Min(); ok {
+		g.oldestPin = pin
+	}
+	return g
+}
+
+// DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
+// It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
+func (c *Catalog) DueGarbage(limit int) []*Garbage {
+	var due []*Garbage
+	var blocked []garbageHead
+	c.dueGarbage.Scan(func(head garbageHead) bool {
+		if head.dueMs > c.timeMs {
+			return false
+		}
+		if t := c.tables[head.table]; t.garbageBlocked() {
+			blocked = append(blocked, head)
+		} else {
+			due = append(due, c.garbageOf(t))
+		}
+		return len(due) < limit
+	})
+	for _, head := range blocked {
+		c.dueGarbage.Delete(head)
+		c.blockedGarbage.Set(head)
+	}
+	return due
+}
+
+// garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
+func (t *Table) garbageBlocked() bool {
+	if pin, pinned := t.pins.Min(); pinned && !t.deletingPaused {
+		for _, body := range t.garbage.records {
+			return parseGarbage(body).stamp >= pin
+		}
+	}
+	return t.deletingPaused
+}
+
+// unblockGarbage follows the end of a pause or a pin.
+func (c *Catalog) unblockGarbage(t *Table) {
+	if head, ok := t.garbageHead(); ok && !t.garbageBlocked() {
+		c.blockedGarbage.Delete(head)
+		c.dueGarbage.Set(head)
+	}
+}
+
+// garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
+func (c *Catalog) garbageOverdueMs() (overdue uint64) {
+	for _, heads := range []*btree.BTreeG[garbageHead]{c.dueGarbage, c.blockedGarbage} {
+		if oldest, ok := heads.Min(); ok && oldest.dueMs <= c.timeMs {
+			overdue = max(overdue, 1, uint64(c.timeMs-oldest.dueMs))
+		}
+	}
+	return overdue
+}
+
+// HeldGarbage returns the tables that have held garbage.
+func (c *Catalog) HeldGarbage() []*Garbage {
+	var held []*Garbage
+	for _, t := range c.holding.Values() {
+		if !t.deletingPaused {
+			held = append(held, c.garbageOf(t))
+		}
+	}
+	return held
+}
+
+// Table returns the table's id.
+func (g *Garbage) Table() uint64 { return g.image.table }
+
+// Incarnation returns the one in which the removals have these numbers.
+func (g *Garbage) Incarnation() uint32 { return g.incarnation }
+
+// Name returns the table's name.
+func (g *Garbage) Name() string { return g.image.spec.GetName() }
+
+func (g *Garbage) ripe(r garbageRecord) bool { return r.dueMs <= g.timeMs && r.stamp < g.oldestPin }
+
+// Due yields, in order, the removals whose delay has passed and that no pin holds.
+func (g *Garbage) Due(yield func(Removal) bool) {
+	for number, body := range g.image.garbage.records {
+		if r := parseGarbage(body); !g.ripe(r) || !yield(g.removal(number, r)) {
+			return
+		}
+	}
+}
+
+// Held yields the removals that were kept because their outputs were missing.
+func (g *Garbage) Held(yield func(Removal) bool) {
+	for _, h := range g.image.garbage.held {
+		if !yield(g.removal(h.GetNumber(), parseGarbage(string(h.GetRecord())))) {
+			return
+		}
+	}
+}
+
+func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
+	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
+	for from, name := range r.files {
+		if from != imported {
+			removal.Paths = append(removal.Paths, g.image.path(from, name))
+		}
+	}
+	for run := range g.image.runs.from(r.output) {
+		if run.Place == r.output && run.origin() == r.from {
+			for f := range run.files() {
+				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.name), Bytes: f.bytes})
+			}
+		}
+		break
+	}
+	return removal
+}
