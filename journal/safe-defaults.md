@@ -30,4 +30,8 @@ to the whole cluster at shard 0's next outage. Resuming is creating the same cre
 | The region may be left out if the endpoint shows it | True in Go. Python signed for us-east-1, and now reads the endpoint too. |
 | gRPC dials directly | It obeys `HTTPS_PROXY`. Members already opt out, and the client's page now says so. |
 | A Pebble sstable has each key once | Not if its engine had snapshots. The merge refuses such a file by name, and does not pick a value. |
+| Pebble takes zeros after a write-ahead file's records for its end | Only in the newest file. An older one ends at its trailer, and a boot flushes what it replayed before it makes another file, so a second power cut finds no damage. A test cuts the power at each step of a boot. |
+| gRPC sets its limit on unacknowledged bytes before a handshake wraps the socket | True. A wrapped socket does keep its read buffer while idle, which a bare one gives back. |
+| versitygw reads an object's type and checksums only through its attribute store | True, and it uses those two names. |
+| parquet-go decodes rightly or fails | [It does not](parquet-schemas.md#what-a-check-of-parquet-go-found). |
 | parquet-go's limits are out of reach | 32,767 row groups of 32 MiB are a terabyte. Past 255 levels of nesting it panics, which fails only that attempt. |
