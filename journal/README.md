@@ -11,6 +11,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Tables take turns](table-turns.md) | How is a hot table kept from holding up the others? |
 | [Polls and claims](polls-and-claims.md) | How does a job find a waiting slot, and what if its grant is lost? |
 | [Catalog layout](catalog-layout.md) | How are millions of files held in memory? |
+| [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
 | [Merge policy](merge-policy.md) | Which runs are merged together? |
 | [The baseline](baseline.md) | What did the first whole system measure? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
@@ -33,6 +34,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Raft without waiting for the leader's disk](raft-without-waiting-for-the-leaders-disk.md) | How is one slow disk kept from slowing a shard? |
 | [Election timers](election-timers.md) | Why does Tamp time its own elections? |
 | [Log layout](log-layout.md) | How is Pebble kept from rewriting the log? |
+| [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Does the log survive a cut at any sync? |
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |

@@ -10,6 +10,8 @@ A caveat in the docs protects only those who read it. Each was reread with one q
 | None: a dropped table's pause ends | Dropping an exported table from the old cluster deleted the new one's files | The drop is refused until deleting is resumed. The apply checks, since a check at the door could race a pause. |
 | Never resume an exported table | `tamp resume --all --deleting`, which the runbook gives after every override, resumed it | The export marks the table, and the apply refuses to resume its deleting. `--all` passes it by. Remembering who paused it was the other option, but an operator's pause before an export looks like any other. |
 | An exported backup holds its files only until it expires | A running cluster deleted them a day later | The export marks the backup as a restore does |
+| `config set --store-endpoint` moves no file | Pointed at a store without its backups, the cluster took them for deleted. Changed back, it listed them as complete, though they held nothing. | The command first looks for every live file and the newest backup |
+| `backup delete` takes a cluster's id | Deleted all of a running cluster's backups at once, where a drill has the operator pick between two ids | It needs `--yes` |
 | A path is imported once, so check the store first | Made a wrong size permanent | It checks |
 | A merger program has the store's keys | One that logs its environment showed them to every reader, in `tamp jobs` | It has no `AWS_` variable |
 | Tamp refuses a credential's file that all can read | The Python package did not | It does |
