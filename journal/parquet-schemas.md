@@ -33,7 +33,7 @@ of every width. The earlier interop cases had small, regular numbers and few pag
 
 | Assumption | Found | Now |
 | --- | --- | --- |
-| A page decodes rightly or fails | **A merge changed values silently.** DuckDB 1.5 with `parquet_version v2` writes INT32 deltas of 33 bits, which the format forbids, and parquet-go (v0.32.1 and v0.34.2) unpacks them as other numbers: 99,999 of 100,000 random values. It also refused an unsigned first value of 2^31 or more. | Such chunks are read as INT64 and cut. Refusing them would have refused nearly all of DuckDB's version 2 files, and parquet-go lets no standard encoding be replaced. |
+| A page decodes rightly or fails | **A merge changed values silently.** DuckDB 1.5 with `parquet_version v2` writes INT32 deltas of 33 bits, which the format forbids, and parquet-go (v0.32.1 and v0.34.2) unpacks them as other numbers: 99,999 of 100,000 random values. It also refused an unsigned first value of 2^31 or more. | Such chunks are read as INT64 and cut. Refusing them would have refused every such file with an INT32 column of many values, and parquet-go lets no standard encoding be replaced. |
 | A page index has bounds for each page | A fixed-length column, such as a UUID, got none for a page of nulls, so later pages had others' bounds | Fixed by going to v0.34.2 |
 | A page's maximum is at least its values | Not for values that start with sixteen `ff` | The same |
 | Bounds are valid values | They were cut at 16 bytes, even inside a character | They are cut at 4 KiB |
@@ -41,3 +41,4 @@ of every width. The earlier interop cases had small, regular numbers and few pag
 
 These held: the order of row groups' bounds for unsigned, decimal and fixed-length columns; page checksums are verified; encrypted files are refused with either kind of footer;
 VARIANT and GEOMETRY columns survive. After the fixes, 600 files with random encodings, widths, nulls and page sizes merged to the same values.
+In two runs each on a busy machine, the small job's benchmark went from 1.7 ms to 2.0 ms, and the large one's from 1.2 s to 1.1 s.
