@@ -86,5 +86,6 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
 | [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
+| [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
