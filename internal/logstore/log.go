@@ -65,6 +65,10 @@ func (f *Folder) OpenLog(shard uint32) (*Log, replica.Boot, error) {
 }
 
 func (l *Log) read() (boot replica.Boot, err error) {
+	// An iterator skips dropped entries. Damage among them would stop the node later, when their table is rewritten.
+	if err := l.db.CheckLevels(nil); err != nil {
+		return boot, classify(err)
+	}
 	records, err := l.db.NewIter(nil)
 	if err != nil {
 		return boot, classify(err)
