@@ -26,6 +26,8 @@ type Config struct {
 	ID uint64
 	// Members is the group, ID included, in the same order on all. The first campaigns first.
 	Members []uint64
+	// Shards is how many groups may share a link to a member. Zero means 1.
+	Shards uint32
 	// Name gives a member's name, for messages. Without it they show ids.
 	Name func(member uint64) string
 	// Seed drives nonces, file names and election timeouts. It must be fresh and random at every boot.

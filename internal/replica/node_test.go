@@ -82,7 +82,7 @@ func (n *node) start() {
 	}
 	w, file := n.world, n.disk.state.GetSnapshot().GetFile()
 	maps.DeleteFunc(n.disk.files, func(f uint64, _ toyState) bool { return f != file })
-	cfg := replica.Config{ID: n.id, Seed: w.random.Uint64(), SnapshotFloor: w.floor, Name: func(id uint64) string { return fmt.Sprint("n", id) }}
+	cfg := replica.Config{ID: n.id, Seed: w.random.Uint64(), Shards: w.shards, SnapshotFloor: w.floor, Name: func(id uint64) string { return fmt.Sprint("n", id) }}
 	for _, member := range w.nodes {
 		cfg.Members = append(cfg.Members, member.id)
 	}

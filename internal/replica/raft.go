@@ -14,12 +14,15 @@ import (
 const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 1024
-	maxInflightBytes    = 32 << 20
 	maxUncommittedBytes = 64 << 20
+	// All the shards share this for each follower, because they share the link to it. It is half of what a link queues.
+	// A link that overflows loses entries, Raft sends all the later ones again, and the link stays full.
+	maxInflightBytes = 32 << 20
 )
 
 // startRaft makes a follower from the log and hard state in memory.
 func (r *Replica) startRaft() {
+	inflightBytes := maxInflightBytes / uint64(max(r.cfg.Shards, 1))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		ElectionTick:              leaseTicks,
@@ -27,11 +30,11 @@ func (r *Replica) startRaft() {
 		Storage:                   &r.log,
 		Applied:                   r.log.commit,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
+		MaxSizePerMsg:             min(maxMessageBytes, inflightBytes/4),
 		MaxCommittedSizePerReady:  maxBacklogBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          inflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		ReadOnlyOption:            raft.ReadOnlySafe,

@@ -3,6 +3,8 @@ package replica_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // fallBehind stops a follower until the others have dropped the entries that it needs.
@@ -134,4 +136,29 @@ func TestAStalledDiskBoundsEveryLog(t *testing.T) {
 	w.require(t, w.lineage(0).count > 550 && largest < 300<<20, "commits stopped, or a log kept growing")
 	w.entryBytes = 8
 	w.require(t, w.progresses(5*time.Second), "the member did not come back")
+}
+
+func TestAShardSendsOnlyItsShareOfALink(t *testing.T) {
+	const shards, share = 16, 2 << 20
+	w := newWorld(1, 3)
+	w.shards = shards
+	w.startAll()
+	w.require(t, w.progresses(5*time.Second), "the group did not start")
+	leader, sent := w.leader(), 0
+	for _, n := range w.nodes {
+		if n != leader {
+			n.stalledUntil = w.now + time.Minute
+		}
+	}
+	w.watch = func(_ *node, m *wire.RaftMessage) time.Duration {
+		for _, entry := range m.GetEntries() {
+			sent += len(entry.GetData())
+		}
+		return 0
+	}
+	w.entryBytes = 128 << 10
+	w.run(2 * time.Second)
+	if each := sent / 2; each < share || each > share+share/4 {
+		t.Errorf("a follower that acknowledges nothing was sent %d bytes, want about %d", each, share)
+	}
 }

@@ -21,6 +21,7 @@ type world struct {
 	serial int
 	nodes  []*node
 	floor  uint64
+	shards uint32
 
 	// The network. cut[from][to] loses everything.
 	cut             [6][6]bool

@@ -68,6 +68,7 @@ func Decode(r io.Reader) (any, error) {
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now}
 	machine{s}.Restore(nil)
+	cfg.Replica.Shards = cfg.Genesis.GetShards()
 	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
 	return s
 }
