@@ -57,6 +57,20 @@ func (s *Store) List(ctx context.Context, prefix, after string) (page []Entry, e
 	return page, nil
 }
 
+// Walk visits every object under prefix, in order.
+func (s *Store) Walk(ctx context.Context, prefix string, visit func(Entry)) error {
+	for after := ""; ; {
+		page, err := s.List(ctx, prefix, after)
+		for _, object := range page {
+			visit(object)
+			after = object.Path
+		}
+		if err != nil || len(page) < PageSize {
+			return err
+		}
+	}
+}
+
 // Delete removes objects, and returns the cause for each path that may still exist. Removing an
 // absent object succeeds.
 func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]error) {

@@ -134,7 +134,7 @@ func (v *Vault) Find(ctx context.Context, id ID) (Info, error) {
 
 func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
 	var infos []Info
-	err := v.walk(ctx, prefix, func(object s3store.Entry) {
+	err := v.store.Walk(ctx, prefix, func(object s3store.Entry) {
 		folder, name, _ := strings.Cut(strings.TrimPrefix(object.Path, v.folder()), "/")
 		id, err := ParseID(folder)
 		if err != nil {
@@ -150,19 +150,6 @@ func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
 	}
 	slices.SortStableFunc(infos, func(a, b Info) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
 	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 }), nil
-}
-
-func (v *Vault) walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error {
-	for after := ""; ; {
-		page, err := v.store.List(ctx, prefix, after)
-		for _, object := range page {
-			visit(object)
-			after = object.Path
-		}
-		if err != nil || len(page) < s3store.PageSize {
-			return err
-		}
-	}
 }
 
 func (v *Vault) mark(ctx context.Context, id ID, name string) error {

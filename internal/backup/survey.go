@@ -47,7 +47,7 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 			}
 		}
 	}
-	err := v.walk(ctx, v.root+"/", func(object s3store.Entry) {
+	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
 		if size, known := sizes[object.Path]; known && size == uint64(object.Bytes) {
 			sizes[object.Path] = 0
 		} else if _, ours := catalog.ParsePath(v.root, object.Path); ours && !known {

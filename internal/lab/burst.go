@@ -262,7 +262,7 @@ func (f *backfill) checkStore(ctx context.Context) error {
 	}
 	var stray []string
 	for folder := range folders {
-		err := f.eachObject(ctx, folder, func(object s3store.Entry) {
+		err := f.store.Walk(ctx, folder, func(object s3store.Entry) {
 			if size, ok := live[object.Path]; !ok {
 				stray = append(stray, object.Path)
 			} else if size == uint64(object.Bytes) {
@@ -280,17 +280,4 @@ func (f *backfill) checkStore(ctx context.Context) error {
 		return fmt.Errorf("%w: %d, such as %s", errStray, len(stray), stray[0])
 	}
 	return nil
-}
-
-func (f *backfill) eachObject(ctx context.Context, folder string, visit func(s3store.Entry)) error {
-	for after := ""; ; {
-		page, err := f.store.List(ctx, folder, after)
-		for _, object := range page {
-			visit(object)
-			after = object.Path
-		}
-		if err != nil || len(page) < s3store.PageSize {
-			return err
-		}
-	}
 }

@@ -138,19 +138,15 @@ func (r *run) garbageLeft(ctx context.Context, live map[string]bool) error {
 		for _, name := range decoys {
 			missing[folder+name] = true
 		}
-		for after, more := "", true; more; {
-			page, err := r.store.List(ctx, folder, after)
-			if err != nil {
-				return err
+		err := r.store.Walk(ctx, folder, func(object s3store.Entry) {
+			if !missing[object.Path] {
+				spare = append(spare, object.Path)
 			}
-			for _, object := range page {
-				if after = object.Path; !missing[after] {
-					spare = append(spare, after)
-				}
-				stored = append(stored, after)
-				delete(missing, after)
-			}
-			more = len(page) == s3store.PageSize
+			stored = append(stored, object.Path)
+			delete(missing, object.Path)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	for path := range missing {
