@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/catalog"
 	"github.com/quarrystone/tamp/internal/logstore"
 	"github.com/quarrystone/tamp/internal/replica"
 	"github.com/quarrystone/tamp/internal/shard"
@@ -44,6 +45,7 @@ type shardHost struct {
 	shard     *shard.Shard
 	narrator  narrator
 	rates     rates
+	measured  *catalog.Catalog
 	stopFetch func()
 }
 

@@ -31,6 +31,9 @@ type view struct {
 
 func (h *shardHost) publish(now time.Duration) {
 	status := h.shard.Status()
+	if c := h.shard.Catalog(); c != h.measured {
+		h.measured, h.rates = c, nil // The jump to a copied snapshot's totals is no rate.
+	}
 	h.rates.measure(now, status)
 	h.view.Store(&view{status: status, settings: h.shard.Catalog().Settings(), at: now})
 }
