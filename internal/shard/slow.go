@@ -22,5 +22,5 @@ func (l *leader) slowLog() string {
 	if l.entryTicks < slowEntryTicks {
 		return ""
 	}
-	return "a majority is slow to sync the log; check the members' disks"
+	return "a majority is slow to store the log; check that the members are up and caught up, and their disks"
 }
