@@ -318,3 +318,26 @@ so a lack of CPU is likely, but it is not shown. That seed was not run again. Th
 
 The history narrows it. No shard granted anything from 96.5 to 97.0 s, the commits answered just after had taken up to 1.4 s, and the next job of that table and window started at 97.15 s.
 So the whole cluster stood still, and this job was not passed over. The race tests were running on the other 16 cores and the same disk. The history cannot say whether the machine or Tamp stalled.
+
+## The sixth audit
+
+Made by a sixth model that wrote none of the code and changed none, and no person's review. It read the changes since be25f4f, and aimed at them while they were being made.
+
+### A third recorder
+
+It uses only the public client and the S3 adapter, shares no code with `internal/check`, and is kept outside the repository. Each file stands for a range of its cell's rows, so the check is exact and cheap enough for 30,000 jobs/s.
+
+| Promise | What the record must show |
+| --- | --- |
+| 1, 2, 12 | No read or commit has a version below one that anyone had seen before it began. Some readers know one node only. Every node ends at the last acknowledged version. |
+| 3 | Each listing, be it plain, filtered, pinned, followed or resumed, is field for field the sum of the acknowledged changes up to its version, and has each cell's rows once and in order. |
+| 4 | No token recurs. No input is granted while an earlier lease on it is open, or merged twice. |
+| 5, 6 | Bad results, late copies, altered copies, replayed sequences and zombies each get the verdict of the table, and every sound result commits. |
+| 7 | No renewed lease or pin is lost. A dead worker's job comes back after its lease, and within the bound. |
+| 8, 9, 10 | No throttling without a fault at 500 jobs/s. A job beside idle slots starts in time. Commit p99, hot and cold apart. |
+| 11 | Inputs, pinned files, young listings and live files can be read, and the store ends with only the live files. |
+| Security | A new credential is never refused, and a revoked one ends in time. |
+
+Six bugs were planted in a scratch copy, five of them together, and each was caught: reads without the leader, a listing memo with too short a key, no delete delay, expiry 1.5 s late,
+a retry that hears "late", and a lent state that claims three entries more than it has. Probes in another copy showed that its fast load reaches steering, slowed ingests and overlapped entries.
+It has no retention, imports, drops or restores, which the second recorder had; that one was not kept.
