@@ -109,15 +109,22 @@ func (r *Replica) campaignIfFirst() {
 	}
 }
 
-func (r *Replica) tickLeader() {
+// HearsMajority reports whether a majority is replying to this leader, as it does even while its disks stall.
+func (r *Replica) HearsMajority() bool { return r.heardMajority(keepingUpTicks) }
+
+func (r *Replica) heardMajority(ticks uint64) bool {
 	heard := 1
 	for _, p := range r.peers {
-		if r.ticks-p.heardAt < resignTicks {
+		if r.ticks-p.heardAt < ticks {
 			heard++
 		}
 	}
+	return heard > len(r.cfg.Members)/2
+}
+
+func (r *Replica) tickLeader() {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
-	if heard <= len(r.cfg.Members)/2 {
+	if !r.heardMajority(resignTicks) {
 		r.startRaft()
 		r.announceResignation()
 		return

@@ -7,7 +7,7 @@ import (
 )
 
 // A job waits for the entry under way and then for its own, so two slower than this may take it past its second.
-// A leader that hears from no majority resigns sooner, and a stuck loop misses its ticks, so neither passes for a slow log.
+// A stuck loop misses its ticks, so it does not pass for a slow log.
 const slowEntryTicks = int(450 * time.Millisecond / replica.TickInterval)
 
 // timeEntry is called at each tick.
@@ -17,9 +17,9 @@ func (l *leader) timeEntry() {
 	}
 }
 
-// slowLog says why every new lease is late although none is refused, or "".
+// slowLog says why every new lease is late although none is refused, or "". A silent majority is an outage, not overload.
 func (l *leader) slowLog() string {
-	if l.entryTicks < slowEntryTicks {
+	if l.entryTicks < slowEntryTicks || !l.replica.HearsMajority() {
 		return ""
 	}
 	return "a majority is slow to store the log; check that the members are up and caught up, and their disks"
