@@ -292,34 +292,3 @@ func BenchmarkCommit(b *testing.B) {
 		w.run(ms)
 	}
 }
-
-func TestAFollowerHearsOfACommitWithTheNextMessage(t *testing.T) {
-	w := running(t, 1, 3)
-	w.writing, w.reading, w.entriesAtOnce = 0, 0, 1
-	w.run(100 * ms)
-	leader, follower, empty := w.leader(), w.follower(), 0
-	commit := func() {
-		leader.deliver(leader.propose)
-		w.require(t, w.runUntil(time.Second, func() bool { return leader.replica.Uncommitted() == 0 }), "the entry did not commit")
-	}
-	w.watch = func(_ *node, m *wire.RaftMessage) time.Duration {
-		if pb.MessageType(m.GetType()) == pb.MsgApp && len(m.GetEntries()) == 0 {
-			empty++
-		}
-		return 0
-	}
-	for range 200 {
-		commit()
-	}
-	w.require(t, empty < 200, "most commits cost a message to each follower")
-
-	for range 20 {
-		commit()
-		read := false
-		follower.deliver(func() { follower.read(func(err error) { read = err == nil }) })
-		w.require(t, w.runUntil(8*w.latency, func() bool { return read }), "a read waited for a tick")
-	}
-	commit()
-	w.run(replica.TickInterval + 4*w.latency)
-	w.require(t, follower.replica.Status().Applied == leader.replica.Status().Applied, "the last commit was not told within a tick")
-}

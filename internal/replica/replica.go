@@ -63,7 +63,6 @@ type peer struct {
 	// Only on a leader: the ticks of the peer's last reply and of the last snapshot offered to it.
 	heardAt, offeredAt uint64
 	pace               pace
-	notices            notices
 }
 
 type envelope struct {
@@ -115,9 +114,6 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 func (r *Replica) Tick(now time.Duration) {
 	r.ticks++
 	r.reads.now = now
-	for _, p := range r.peers {
-		r.releaseNotice(p)
-	}
 	r.tickRecovery()
 	r.tickSnapshots()
 	switch {
@@ -216,6 +212,10 @@ func (r *Replica) peer(id uint64) *peer {
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying(r.log.last().Index)
 	return envelope{to: p.id, message: m}
+}
+
+func (r *Replica) send(p *peer, m *wire.ReplicaMessage) {
+	r.outbox = append(r.outbox, r.address(p, m))
 }
 
 // between returns a number from lo to hi, both included.
