@@ -202,20 +202,15 @@ func TestDamagedLogReadsAsCorruptOrAsAnEarlierState(t *testing.T) {
 	for _, name := range names {
 		path := filepath.Join(dir, name)
 		whole := readFile(t, disk, path)
-		// Damage to the zeros after a write-ahead file's records would test nothing.
-		used := len(whole)
-		if filepath.Ext(name) == ".log" {
-			used = len(bytes.TrimRight(whole, "\x00"))
-		}
 		for trial := range 20 {
 			damaged := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: m.random})
 			switch data := slices.Clone(whole); {
-			case trial == 0 || used == 0:
+			case trial == 0 || len(data) == 0:
 				must(t, damaged.Remove(path))
 			case trial < 4:
-				writeFile(t, damaged, path, data[:m.random.IntN(used)])
+				writeFile(t, damaged, path, data[:m.random.IntN(len(data))])
 			default:
-				data[m.random.IntN(used)] ^= 1 << m.random.IntN(8)
+				data[m.random.IntN(len(data))] ^= 1 << m.random.IntN(8)
 				writeFile(t, damaged, path, data)
 			}
 			got, err := readLog(folderOn(damaged))

@@ -27,7 +27,7 @@ func pebbleOptions(fs vfs.FS, faults chan<- error) *pebble.Options {
 		}
 	}
 	o := &pebble.Options{
-		FS:                 orderedMarkers{zeroedAhead{fs}},
+		FS:                 orderedMarkers{fs},
 		FormatMajorVersion: pebble.FormatWALSyncChunks, // The first that tells damage from a torn tail.
 		Logger:             pebbleLogger{},
 		EventListener: &pebble.EventListener{

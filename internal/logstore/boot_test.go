@@ -3,7 +3,6 @@ package logstore
 import (
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"testing"
 
@@ -11,30 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestFewWritesGrowAWriteAheadFile(t *testing.T) {
-	const dir, writes = "/data/shard-0/log", 5000
-	disk := vfs.NewMem()
-	log := openLog(t, folderOn(disk))
-	sizes, growths := map[string]int64{}, 0
-	for i := range uint64(writes) {
-		must(t, log.Write(appendWrite(i+1, make([]byte, 300))))
-		names, err := disk.List(dir)
-		must(t, err)
-		for _, name := range names {
-			if info, err := disk.Stat(filepath.Join(dir, name)); err == nil && filepath.Ext(name) == ".log" && info.Size() > sizes[name] {
-				sizes[name] = info.Size()
-				growths++
-			}
-		}
-	}
-	must(t, log.Close())
-	if len(sizes) < 3 || growths > writes/100 {
-		t.Errorf("%d writes grew %d files %d times", writes, len(sizes), growths)
-	}
-}
-
-// Pebble forgives zeros only at the end of the newest file, so a boot must retire that file before it makes another.
-func TestPowerCutsDuringABootFindNoDamageInTheZeros(t *testing.T) {
+// Pebble forgives a torn write only at the end of the newest file, so a boot must retire that file before it makes another.
+func TestPowerCutsDuringABootLeaveNoDamage(t *testing.T) {
 	for seed := range uint64(6) {
 		m := &model{random: rand.New(rand.NewPCG(seed, 0))}
 		disk := vfs.NewCrashableMem()
@@ -45,7 +22,6 @@ func TestPowerCutsDuringABootFindNoDamageInTheZeros(t *testing.T) {
 		killed := disk.CrashClone(vfs.CrashCloneCfg{})
 		must(t, log.Close())
 
-		// The boot's first write may be lost while its zeros are kept.
 		var mu sync.Mutex
 		var cuts []*vfs.MemFS
 		random := rand.New(rand.NewPCG(seed, 1))
