@@ -231,6 +231,7 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 			return
 		case <-st.ping:
 		case <-s.wake:
+			s.gather()
 			frame := s.take(st)
 			if len(frame) == 0 {
 				continue

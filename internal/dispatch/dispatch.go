@@ -23,6 +23,9 @@ const maxMisses = 2048
 // Doors steer by an offer's rate, so it must show a change within a few entries.
 const rateMemory = 20 * time.Millisecond
 
+// A format is prompt once no job that was next in turn has waited this long, for as long again.
+const promptWait = 250 * time.Millisecond
+
 // A Dispatcher follows one catalog.
 type Dispatcher struct {
 	catalog *catalog.Catalog
@@ -48,6 +51,7 @@ type format struct {
 	// Hints, due retries and tentative grants: a rough count of the jobs that there are.
 	chances, tentative int
 	recent             float64 // Grants, each fading over rateMemory.
+	behindUntil        time.Duration
 }
 
 type table struct {
@@ -122,7 +126,9 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 		if c, ok := d.next(f); ok {
 			// One hint may stand for a whole backlog, so the offer also grows with what was just taken.
 			jobs := min(max(f.chances+2*f.tentative, c.alike), 1<<30)
-			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(jobs), Rate: uint32(f.recent / rateMemory.Seconds())})
+			offers = append(offers, &wire.Offer{
+				Format: f.name, Jobs: uint32(jobs), Rate: uint32(f.recent / rateMemory.Seconds()), Prompt: d.now >= f.behindUntil,
+			})
 		}
 	}
 	return offers, d.misses >= maxMisses
@@ -142,6 +148,7 @@ func (d *Dispatcher) next(f *format) (choice, bool) {
 	for len(f.turns) > 0 {
 		t := f.turns[0]
 		if job := d.dueRetry(t); job != 0 {
+			f.behindUntil = d.now + promptWait
 			return choice{job: job}, true
 		}
 		for h, ok := t.fresh.first(); ok; h, ok = t.fresh.first() {
@@ -149,6 +156,9 @@ func (d *Dispatcher) next(f *format) (choice, bool) {
 				return choice{}, false
 			}
 			if c, ok := d.examine(t, h); ok {
+				if d.now-c.hint.since > promptWait {
+					f.behindUntil = d.now + promptWait
+				}
 				return c, true
 			}
 			d.misses++

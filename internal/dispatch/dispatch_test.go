@@ -320,3 +320,21 @@ func TestASkewedTrickleIsRewrittenOnlyLogarithmicallyOften(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferIsPromptUnlessAJobHasLatelyWaitedLong(t *testing.T) {
+	r := newRig(t, nil, "old", "new")
+	expect := func(at time.Duration, want bool) {
+		t.Helper()
+		r.SetTime(at)
+		if offers, _ := r.Offers(); len(offers) != 1 || offers[0].GetPrompt() != want {
+			t.Fatalf("at %v the offers are %v, want one with prompt %v", at, offers, want)
+		}
+	}
+	r.ingest("old", 0, ones(10)...)
+	expect(promptWait, true)
+	expect(promptWait+1, false)
+	r.start()
+	r.ingest("new", 0, ones(10)...)
+	expect(2*promptWait, false)
+	expect(2*promptWait+1, true)
+}

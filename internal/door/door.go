@@ -29,6 +29,7 @@ type Door struct {
 	env          Env
 	now          time.Duration
 	sweptAt      time.Duration
+	rest         time.Duration
 
 	links    []*link   // One for each shard.
 	nextLink int       // Shards take turns at free slots.
@@ -143,6 +144,7 @@ func (d *Door) Tick(now time.Duration) {
 // Advance claims jobs for idle slots, and sends what is waiting in both directions.
 func (d *Door) Advance(now time.Duration) {
 	d.now = now
+	d.rest = d.chooseRest()
 	d.claim()
 	for _, l := range d.links {
 		d.flush(l)

@@ -39,6 +39,7 @@ type link struct {
 	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.
 	ops      []*op
 	finished uint64
+	open     int // The ops that are not nil.
 	unsent   []*op
 	forwards uint64
 	sentAt   time.Duration
@@ -65,6 +66,7 @@ type op struct {
 
 func (l *link) add(o *op) {
 	l.ops = append(l.ops, o)
+	l.open++
 	o.id = l.finished + uint64(len(l.ops))
 	l.send(o)
 }
@@ -85,6 +87,7 @@ func (l *link) find(id uint64) *op {
 
 func (l *link) remove(o *op) {
 	o.answered = true
+	l.open--
 	l.ops[o.id-l.finished-1] = nil
 	for len(l.ops) > 0 && l.ops[0] == nil {
 		l.ops = l.ops[1:]
@@ -198,7 +201,8 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now),
-			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
+			RestUs: uint32(d.rest.Microseconds()),
+			Ids:    make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]

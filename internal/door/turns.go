@@ -32,7 +32,7 @@ func (d *Door) linkWithWork(s *Session, formats []string) *link {
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		l := d.links[d.nextLink]
-		if offer := l.offerFor(d.now, formats, s.spared); offer != nil && (l.leader == d.member || !wellServed(offer, own)) {
+		if offer := l.offerFor(d.now, formats, s.spared); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l
 		}
@@ -43,7 +43,11 @@ func (d *Door) linkWithWork(s *Session, formats []string) *link {
 // wellServed reports whether another member's shard can lose its turn to one that this member leads, which
 // saves each job two hops. It must be busy, and be draining nearly as fast for its backlog. A backlog counts
 // for at most twice another's, so a backfill slows no other shard by more than that.
-func wellServed(other, own *wire.Offer) bool {
+// For a crowded door it is enough that the shard's jobs hardly wait.
+func wellServed(other, own *wire.Offer, crowded bool) bool {
+	if own != nil && crowded && other.GetPrompt() {
+		return true
+	}
 	if own == nil || other.GetRate() < busyRate {
 		return false
 	}

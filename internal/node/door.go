@@ -40,6 +40,7 @@ func (h *doorHost) tick(now time.Duration) {
 
 func (h *doorHost) advance(now time.Duration) bool {
 	h.door.Advance(now)
+	time.Sleep(h.door.Rest())
 	return false
 }
 

@@ -149,9 +149,9 @@ func (l *leader) writersAreAhead(table uint64) bool {
 	return l.backlog() < 2 && l.dispatcher.WaitingSince(table, l.cutAt)
 }
 
-// propose is group commit. It has no timer.
+// propose is group commit. It waits for a time only while the doors are crowded.
 func (l *leader) propose() {
-	if l.unproposed == nil && l.mayCut() {
+	if l.unproposed == nil && l.mayCut() && !l.gathering() {
 		l.unproposed = l.cut()
 	}
 	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {

@@ -25,6 +25,7 @@ type doorLink struct {
 	door, number uint64
 	echoMs       int64
 	reach        uint32
+	rest         time.Duration
 	heardAt      time.Duration
 
 	outcomes   []*wire.Outcome
@@ -50,7 +51,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		return nil
 	}
 	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
-	link.reach, link.heardAt = f.GetReach(), l.now
+	link.reach, link.rest, link.heardAt = f.GetReach(), time.Duration(f.GetRestUs())*time.Microsecond, l.now
 	return link
 }
 

@@ -36,7 +36,9 @@ type Forward struct {
 	// Rises with each Forward. The leader drops one that was overtaken or repeated.
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// How many shards the door reaches.
-	Reach         uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
+	// How long the door pauses between rounds. It is 0 unless the door is crowded.
+	RestUs        uint32 `protobuf:"varint,8,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Forward) GetNumber() uint64 {
 func (x *Forward) GetReach() uint32 {
 	if x != nil {
 		return x.Reach
+	}
+	return 0
+}
+
+func (x *Forward) GetRestUs() uint32 {
+	if x != nil {
+		return x.RestUs
 	}
 	return 0
 }
@@ -240,7 +249,9 @@ type Offer struct {
 	Format string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
 	Jobs   uint32                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// How many the shard has lately granted a second.
-	Rate          uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Its jobs have lately found slots without a long wait.
+	Prompt        bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +305,13 @@ func (x *Offer) GetRate() uint32 {
 		return x.Rate
 	}
 	return 0
+}
+
+func (x *Offer) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
 }
 
 // What became of one command.
@@ -444,7 +462,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xbc\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xd5\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -452,7 +470,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05reach\x18\a \x01(\rR\x05reach\"\x87\x02\n" +
+	"\x05reach\x18\a \x01(\rR\x05reach\x12\x17\n" +
+	"\arest_us\x18\b \x01(\rR\x06restUs\"\x87\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -463,11 +482,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
-	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"G\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"_\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\rR\x04rate\"\xd0\x03\n" +
+	"\x04rate\x18\x03 \x01(\rR\x04rate\x12\x16\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xd0\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
