@@ -29,6 +29,7 @@ type Door struct {
 	env          Env
 	now          time.Duration
 	sweptAt      time.Duration
+	relief       relief
 	rest         time.Duration
 
 	links    []*link   // One for each shard.
@@ -136,6 +137,7 @@ func (d *Door) Tick(now time.Duration) {
 	d.sweptAt = now
 	d.expirePolls()
 	d.forgetWorkers()
+	d.seekRelief()
 	for _, l := range d.links {
 		d.sweep(l)
 	}

@@ -33,6 +33,8 @@ type link struct {
 	reachableUntil time.Duration
 	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
+	commitTime     time.Duration
+	successors     []uint64 // For the next Forward.
 	bestReach      uint32
 	claims         int // Without an outcome yet.
 
@@ -127,6 +129,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 		}
 	}
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
+	l.commitTime = time.Duration(r.GetCommitUs()) * time.Microsecond
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4
 	if mine {
@@ -201,9 +204,10 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now),
-			RestUs: uint32(d.rest.Microseconds()),
-			Ids:    make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
+			RestUs: uint32(d.rest.Microseconds()), Successors: l.successors, Relieved: d.now < d.relief.until,
+			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}
+		l.successors = nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
 			if o.queued = false; !o.answered {

@@ -31,6 +31,7 @@ type leader struct {
 	clock         leaseClock
 	began         time.Duration
 	rebalancedAt  time.Duration
+	commitTime    time.Duration // A moving average.
 	tickedAt, lag time.Duration
 	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
 
@@ -56,6 +57,7 @@ type request struct {
 }
 
 type proposal struct {
+	cutAt    time.Duration
 	entry    *wire.Entry
 	data     []byte
 	requests []request // One for each of the entry's commands.
@@ -78,6 +80,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 	if link == nil {
 		return
 	}
+	l.handOver(f.GetSuccessors())
 	for i, cmd := range f.GetCommands() {
 		r := request{requestID{f.GetDoor(), f.GetIds()[i]}, link, cmd}
 		if _, resent := l.pending[r.requestID]; resent {
@@ -179,7 +182,7 @@ func (l *leader) cut() *proposal {
 	for i, r := range requests {
 		entry.Commands[i] = r.command
 	}
-	return &proposal{entry, encode(entry), requests}
+	return &proposal{l.now, entry, encode(entry), requests}
 }
 
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
@@ -235,6 +238,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 // applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
 func (l *leader) applyNext() {
 	p := l.proposed[0]
+	l.timeCommit(p)
 	l.proposed, l.entryTicks = slices.Delete(l.proposed, 0, 1), 0
 	if n := len(p.requests); n > 0 {
 		l.batches.Add(n)

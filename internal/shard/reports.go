@@ -26,6 +26,7 @@ type doorLink struct {
 	echoMs       int64
 	reach        uint32
 	rest         time.Duration
+	relieved     bool
 	heardAt      time.Duration
 
 	outcomes   []*wire.Outcome
@@ -51,7 +52,8 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		return nil
 	}
 	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
-	link.reach, link.rest, link.heardAt = f.GetReach(), time.Duration(f.GetRestUs())*time.Microsecond, l.now
+	link.reach, link.heardAt = f.GetReach(), l.now
+	link.rest, link.relieved = time.Duration(f.GetRestUs())*time.Microsecond, f.GetRelieved()
 	return link
 }
 
@@ -106,6 +108,7 @@ func (l *leader) report() (more bool) {
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
+				CommitUs: uint32(l.recentCommitTime().Microseconds()),
 			})
 		}
 	}

@@ -38,7 +38,11 @@ type Forward struct {
 	// How many shards the door reaches.
 	Reach uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
 	// How long the door pauses between rounds. It is 0 unless the door is crowded.
-	RestUs        uint32 `protobuf:"varint,8,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
+	RestUs uint32 `protobuf:"varint,8,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
+	// From the leader's own door: members that commit far sooner, the quickest first. One should take the shard over.
+	Successors []uint64 `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	// The door's member has given shards away, and wants none back yet.
+	Relieved      bool `protobuf:"varint,10,opt,name=relieved,proto3" json:"relieved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +133,20 @@ func (x *Forward) GetRestUs() uint32 {
 	return 0
 }
 
+func (x *Forward) GetSuccessors() []uint64 {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *Forward) GetRelieved() bool {
+	if x != nil {
+		return x.Relieved
+	}
+	return false
+}
+
 // From a shard's leader to a door: outcomes and the work on offer. It is also the leader's heartbeat.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -145,7 +163,9 @@ type Report struct {
 	// The most shards that any door which the leader has lately heard reaches.
 	BestReach uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
 	// How late the leader's ticks have been of late. An echo that is older for that reason says nothing of the door's link.
-	LagMs         uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// How long its entries have lately taken from the cut until their apply began, or 0.
+	CommitUs      uint32 `protobuf:"varint,10,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +259,13 @@ func (x *Report) GetBestReach() uint32 {
 func (x *Report) GetLagMs() uint32 {
 	if x != nil {
 		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Report) GetCommitUs() uint32 {
+	if x != nil {
+		return x.CommitUs
 	}
 	return 0
 }
@@ -462,7 +489,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xd5\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x91\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -471,7 +498,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reach\x18\a \x01(\rR\x05reach\x12\x17\n" +
-	"\arest_us\x18\b \x01(\rR\x06restUs\"\x87\x02\n" +
+	"\arest_us\x18\b \x01(\rR\x06restUs\x12\x1e\n" +
+	"\n" +
+	"successors\x18\t \x03(\x04R\n" +
+	"successors\x12\x1a\n" +
+	"\brelieved\x18\n" +
+	" \x01(\bR\brelieved\"\xa4\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -482,7 +514,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
-	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\"_\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x1b\n" +
+	"\tcommit_us\x18\n" +
+	" \x01(\rR\bcommitUs\"_\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
