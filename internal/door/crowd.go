@@ -17,7 +17,7 @@ const (
 func (d *Door) Rest() time.Duration { return d.rest }
 
 func (d *Door) chooseRest() time.Duration {
-	commands := 0
+	commands := d.Ballast
 	for _, l := range d.links {
 		if !l.silent(d.now) {
 			commands += min(l.open, maxLinkCrowd)

@@ -25,6 +25,9 @@ type Env interface {
 
 // A Door serves one node's clients.
 type Door struct {
+	// Ballast counts as commands at the leaders. It lets a simulation crowd a door without the load.
+	Ballast int
+
 	member, boot uint64
 	env          Env
 	now          time.Duration

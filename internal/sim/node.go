@@ -54,14 +54,15 @@ type host struct {
 
 // A loop advances a machine shortly after it gets events, so that several may share one advance.
 type loop struct {
-	due     bool
-	advance func()
+	due        bool
+	restsUntil time.Duration
+	advance    func()
 }
 
 func (s *server) wake(l *loop) {
 	if !l.due {
 		l.due = true
-		s.after(s.between(0, 100*us), l.advance)
+		s.after(max(l.restsUntil-s.now, s.between(0, 100*us)), l.advance)
 	}
 }
 
@@ -98,9 +99,11 @@ func (w *world) boot(n *node) {
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
 	n.server = s
 	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
+	s.door.Ballast = w.plan.ballast
 	s.doorLoop.advance = func() {
 		s.doorLoop.due = false
 		s.door.Advance(s.clock())
+		s.doorLoop.restsUntil = s.now + s.door.Rest()
 	}
 	s.tick(&s.doorLoop, s.door.Tick)
 	for i, d := range n.disks {
@@ -213,6 +216,9 @@ func (h *host) interrupt() {
 
 // Forward implements door.Env.
 func (s *server) Forward(to uint64, f *wire.Forward) {
+	if len(f.GetSuccessors()) > 0 {
+		s.reach("a slow member gives a shard away")
+	}
 	data, from := s.encode(f), s.node.id
 	s.send(from, to, func(peer *server) {
 		f := decode[wire.Forward](s.world, data)
@@ -275,7 +281,11 @@ func (w *world) send(from, to uint64, receive func(*server)) {
 		w.after(w.between(0, pick(w, 10*ms, 10*ms, 100*ms)), arrive)
 	default:
 		last := &w.net.arrivals[from][to]
-		*last = max(*last, w.now+w.latency())
+		delay := w.latency()
+		if from == 1 {
+			delay += w.plan.lag
+		}
+		*last = max(*last, w.now+delay)
 		w.after(*last-w.now, arrive)
 	}
 }

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const fixedSeeds = "1-200"
@@ -77,6 +80,13 @@ func TestNarrowConditions(t *testing.T) {
 		}},
 		{"damaged files beside an operator who removes and mends", "quarantined run replaced", func(p *plan) {
 			p.faults, p.faultGap, p.curated = only("damaged file"), 500*ms, true
+		}},
+		{"crowded doors, and a slow member that leads several shards", "a slow member gives a shard away", func(p *plan) {
+			p.ballast, p.lag, p.ingestGap = 10_000, 40*ms, 100*ms
+			p.genesis.Shards = 2 * uint32(len(p.genesis.GetMembers()))
+			for i := range p.genesis.GetShards() {
+				p.tables = append(p.tables, &tampv1.TableSpec{Name: fmt.Sprint("more", i), Format: "rows", Policy: &tampv1.Policy{FanIn: 3, QuietMs: 300}})
+			}
 		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true

@@ -221,6 +221,9 @@ type plan struct {
 	tables                  []*tampv1.TableSpec
 	writers, workers, slots int
 	snapshotFloor           uint64
+	// ballast crowds every door, and lag slows what the first node sends.
+	ballast int
+	lag     time.Duration
 	// Each is the longest of a range.
 	netDelay, syncTime, ingestGap, collectGap time.Duration
 	// mischief is how rare a client's misdeeds are, as one in so many.
