@@ -68,3 +68,17 @@ A p99 of 17.7 ms had been seen, against a target of 10. We looked for a cost tha
 
 A table of a hundredth the size has the same tail, so we put it down to the machine, and changed nothing. A listing waits for a round of heartbeats,
 and so for the scheduler in three processes. The target has yet to be shown on a quiet machine.
+
+## Slowing writers that are ahead of their jobs
+
+On one cell, writers outrun the slots, and every listing pays for the runs that pile up. So d4e268f gave a table only 128 ingests an entry while its jobs waited for slots. It is removed.
+
+| Three nodes | Slowed | Not slowed |
+| --- | --- | --- |
+| `cycle --duration 5s --tables 1 --cells 1`, in turn on 16 shared cores: jobs/s | 11,857 / 23,585 / 25,413 | 11,679 / 21,261 / 22,445 |
+| Its commit p99, ms | 120 / 46 / 42 | 113 / 72 / 58 |
+| One table, no workers, 4,000 writers, 20 ms syncs: ingests/s, and their commit p99 | 3,142; 749 ms | 16,884; 177 ms |
+| The same with 100 ms syncs | 800; 3,560 ms | 8,231; 817 ms |
+
+The audit found the last two rows. A cap for each entry is a cap on the rate, and it falls with the disk's speed. It also held back finished uploads with no throttling reported, against promise 8.
+Slowing only while entries take under 10 ms kept the gain (15,246 / 22,526 / 24,809), but a tenth on one shape does not buy a rule that delays results.

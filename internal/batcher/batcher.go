@@ -12,9 +12,6 @@ const Apart = 1 << 63
 
 // A Batcher queues items by table. The zero Batcher is empty.
 type Batcher[T any] struct {
-	// Slowed, if set, reports whether a table's plain queue is to have only a small share of the next entry.
-	Slowed func(table uint64) bool
-
 	queues map[uint64]*queue[T]
 	turns  [2][]*queue[T] // The queues that have items, next first: the plain ones, and those apart.
 	ahead  int            // How much more the plain ones have had, in bytes, since both kinds began to wait.
@@ -52,8 +49,6 @@ const (
 	turnItems = 32
 	// One table gets no more of an entry. Others wait for about three entries, so this sets what its burst costs them.
 	maxShareItems = 512
-	// Nor does a slowed one get more than this for its plain queue, even if it is alone.
-	slowedShareItems = 128
 	// A table that has had the batcher to itself for this many entries delays nobody, and may fill them.
 	aloneAfterCuts = 16
 	// A queue that grew beyond this in a burst is not kept for reuse.
@@ -135,7 +130,7 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 			if q.cut != b.cuts {
 				q.cut, q.share = b.cuts, 0
 			}
-			if q.share += turnItems; (q.share < maxShareItems || alone) && !b.slowed(q) {
+			if q.share += turnItems; q.share < maxShareItems || alone {
 				b.takeTurn(q)
 			} else {
 				served = append(served, q)
@@ -152,10 +147,6 @@ func (b *Batcher[T]) Cut(batch []T, limit Size) []T {
 		b.takeTurn(q)
 	}
 	return batch
-}
-
-func (b *Batcher[T]) slowed(q *queue[T]) bool {
-	return q.share >= slowedShareItems && q.table&Apart == 0 && b.Slowed != nil && b.Slowed(q.table)
 }
 
 // All yields every waiting item.

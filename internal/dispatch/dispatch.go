@@ -208,16 +208,6 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 // for may be older than the job's last input, so under a backlog this errs on the long side.
 func (d *Dispatcher) Waited() time.Duration { return d.waited }
 
-// WaitingSince reports whether a table has a hint from before a time, for which no slot has come.
-func (d *Dispatcher) WaitingSince(table uint64, before time.Duration) bool {
-	t := d.tables[table]
-	if t == nil {
-		return false
-	}
-	h, ok := t.fresh.first()
-	return ok && h.since < before
-}
-
 // turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
 // cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
 func turnLength(batch int) int { return min(1+batch/3, 32) }

@@ -68,7 +68,6 @@ func newLeader(s *Shard, term uint64) *leader {
 		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now, tickedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
-	l.queue.Slowed = l.writersAreAhead
 	for _, m := range s.cfg.Genesis.GetMembers() {
 		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - heartbeatEvery})
 	}
@@ -143,13 +142,6 @@ func (l *leader) queueOf(cmd *wire.Command) uint64 {
 func (l *leader) backlog() int {
 	size := l.queue.Size()
 	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
-}
-
-// writersAreAhead reports whether the last entry left a job of the table waiting for a slot. More ingests would
-// lengthen that wait, the entries that slots wait for, and every listing. A long queue is not slowed, since it
-// would come to throttle grants.
-func (l *leader) writersAreAhead(table uint64) bool {
-	return l.backlog() < 2 && l.dispatcher.WaitingSince(table, l.cutAt)
 }
 
 // propose is group commit. It waits for a time only while the doors are crowded.

@@ -128,28 +128,3 @@ func TestJobsCommitAtTheFirstTryUnderConstantIngest(t *testing.T) {
 		wantCommitted(t, l.do(t, resultOf(jobs[i*7%len(jobs)], 2)), l.do(t, resultOf(l.do(t, beginIngest("t0")), 1)))
 	}
 }
-
-func TestWritersAreSlowedOnlyWhileTheirTablesJobsWaitAndTheQueueIsShort(t *testing.T) {
-	l, _ := newLone(t, 0)
-	l.fillTables(t, 1)
-	l.sync(time.Millisecond)
-	l.do(t, beginIngest("t0")) // This entry leaves the jobs of t0 waiting.
-	inFirstEntry := func(table string, n int) (answered int) {
-		ids := make([]uint64, n)
-		for i := range ids {
-			ids[i] = l.send(beginIngest(table))
-		}
-		before := l.appliedCommands
-		l.await(t, ids[0], time.Millisecond)
-		answered = int(l.appliedCommands - before)
-		l.await(t, ids[n-1], time.Millisecond)
-		return answered
-	}
-	const n = 400
-	if slowed, other := inFirstEntry("t0", n), inFirstEntry("t", n); slowed >= n/2 || other != n {
-		t.Errorf("of %d, an entry took %d for a table whose jobs wait, and %d for another", n, slowed, other)
-	}
-	if got := inFirstEntry("t0", 3*entryLimit.Items); got < n {
-		t.Errorf("an entry took only %d of a long queue", got)
-	}
-}
