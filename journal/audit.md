@@ -317,7 +317,7 @@ The first two runs shared their cores with each other, the recorder and the simu
 so a lack of CPU is likely, but it is not shown. That seed was not run again. The runs with 4 inputs began before this verdict was known, and are a lighter load, so they do not clear it.
 
 The history narrows it. No shard granted anything from 96.5 to 97.0 s, the commits answered just after had taken up to 1.4 s, and the next job of that table and window started at 97.15 s.
-So the whole cluster stood still, and this job was not passed over. The race tests were running on the other 16 cores and the same disk. The history cannot say whether the machine or Tamp stalled.
+So the whole cluster stood still, and this job was not passed over. The race tests were running on the other 16 cores and the same disk. The history cannot say whether the machine or Tamp stalled. [Later experiments](a-late-start.md) point to the disk.
 
 ## The sixth audit
 

@@ -37,4 +37,5 @@ from damage would then be ours to get right.
   but an entry is never split, so by that rate a damaged entry of 1 MiB takes about a minute to find. No option turns the search off.
 - Without its manifest marker, a store opens as new. We refuse that unless the folder is empty.
 - `vfs.File.Write` may change the slice that it is given, and the in-memory one does under `-race`. That broke decoding a snapshot while storing it.
+- An iterator skips deleted ranges, so reading the log does not check it all. [A boot once missed damage there](a-late-start.md#damage-that-a-boot-did-not-see).
 - Damage to the last write cannot be told from a torn write. It reads as an older disk, which the sync marker or the boot protocol must catch anyway.
