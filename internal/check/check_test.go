@@ -168,6 +168,8 @@ func TestEachRuleFires(t *testing.T) {
 			s.idle(1100 * time.Millisecond)
 			s.merge(a, b)
 		}},
+		{9, "late job start", func(s *script) { s.mergeAfterRemoval(2, 0) }},
+		{9, "late job start", func(s *script) { s.mergeAfterRemoval(1, 1100*time.Millisecond) }},
 		{10, "slow commits", func(s *script) {
 			for i := range 100 {
 				l := s.poll(s.ingest())
@@ -300,7 +302,8 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.ingest()
 			s.read(&Read{Request: &Read_List{&tampv1.ListFilesRequest{MinKey: []byte("zz")}}})
 		},
-		"a dropped table's files go after the delay": func(s *script) { a := s.ingest(); s.drop(); s.now += deleteDelay; s.remove(pathOf(a)) },
+		"a job is due once the run between its inputs is removed": func(s *script) { s.mergeAfterRemoval(1, 0) },
+		"a dropped table's files go after the delay":              func(s *script) { a := s.ingest(); s.drop(); s.now += deleteDelay; s.remove(pathOf(a)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := judge(play).Err(); err != nil {

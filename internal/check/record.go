@@ -16,7 +16,7 @@ type name struct {
 	tables  []*table
 	pins    []*lease
 	cancels map[uint64]time.Duration
-	// altered is when a change of policy or a pause was first asked for.
+	// altered is when a change other than the removal of a file was first asked for.
 	altered time.Duration
 }
 
@@ -210,8 +210,9 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 			c.seeTable(at, e.GetTable().GetId(), e.GetTable().GetSpec())
 		}
 	case *Admin_Alter:
-		n := c.name(request.Alter.GetTable())
-		n.altered = min(n.altered, at.sent)
+		if n := c.name(request.Alter.GetTable()); request.Alter.GetRemove() == nil {
+			n.altered = min(n.altered, at.sent)
+		}
 		c.addCut(at, request.Alter, e.GetTable() != nil)
 	case *Admin_Drop:
 		t := c.table(request.Drop.GetId())

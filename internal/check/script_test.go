@@ -199,3 +199,20 @@ func (s *script) dropCells(cells *tampv1.Cells) {
 	s.version++
 	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{&tampv1.AlterTableRequest{Table: "t", Id: s.id, Drop: cells}}, Table: &tampv1.Table{Id: s.id}}})
 }
+
+// mergeAfterRemoval lets three runs wait beside an idle slot, removes one, waits some more, and merges the others.
+func (s *script) mergeAfterRemoval(which int, wait time.Duration) {
+	runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+	idle := func(d time.Duration) {
+		s.now -= time.Millisecond
+		s.idle(d)
+	}
+	s.list(runs...)
+	s.now -= 3 * s.callTime // The slot was idle before the second run came.
+	idle(1100 * time.Millisecond)
+	s.version++
+	request := &tampv1.AlterTableRequest{Table: "t", Id: s.id, Remove: &tampv1.FileRemoval{Path: pathOf(runs[which])}}
+	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{request}, Table: &tampv1.Table{Id: s.id}}})
+	idle(wait)
+	s.merge(slices.Delete(runs, which, which+1)...)
+}

@@ -104,7 +104,7 @@ func (c *Checker) checkTimeBounds() {
 			continue
 		}
 		room := rooms[l.table.spec.GetFormat()]
-		if ready, ok := l.readySince(); ok {
+		if ready, ok := c.readySince(l); ok {
 			c.checkStart(9, room, l, ready, ready.received, l)
 		}
 		if heard, ok := l.abandonedAt(); ok {
@@ -115,8 +115,9 @@ func (c *Checker) checkTimeBounds() {
 }
 
 // readySince returns the commit after which a job was plainly possible, whatever the planner's finer
-// rules: its inputs are a full set of ingested runs, of like size, that no job held before.
-func (l *lease) readySince() (stamp, bool) {
+// rules: its inputs are a full set of ingested runs, of like size, that no job held before,
+// and whatever lay between them has been removed.
+func (c *Checker) readySince(l *lease) (stamp, bool) {
 	var ready stamp
 	smallest, largest := ^uint64(0), uint64(0)
 	for _, input := range l.inputs {
@@ -129,8 +130,19 @@ func (l *lease) readySince() (stamp, bool) {
 		size := totalOf([]*run{input}).bytes
 		smallest, largest = min(smallest, size), max(largest, size)
 	}
+	for _, k := range l.table.cuts {
+		if k.cells == nil && k.acknowledged.received > ready.received && l.surrounds(c.object(k.request.GetRemove().GetPath()).run) {
+			ready = k.acknowledged
+		}
+	}
 	full := len(l.inputs) >= int(l.table.spec.GetPolicy().GetFanIn())
 	return ready, full && l.attempt == 1 && ready.answered() && largest <= 2*smallest
+}
+
+// surrounds reports whether a run was seen in a job's cell, between its first and last inputs.
+func (l *lease) surrounds(r *run) bool {
+	first, last := l.inputs[0], l.inputs[len(l.inputs)-1]
+	return r != nil && r.cell != nil && *r.cell == *first.cell && first.position < r.position && r.position < last.position
 }
 
 // abandonedAt returns the last sign of life of a first attempt that ran out. Later ones may back off.
