@@ -13,17 +13,24 @@ const clockTick = 200 * time.Millisecond
 // time, and never far ahead of what has been applied. So it stands still while nothing can commit,
 // and no lease runs out because of an outage, a stalled disk or a wall clock.
 type leaseClock struct {
-	shardTime time.Duration
-	readAt    time.Duration
+	shardTime          time.Duration
+	advancedAt, readAt time.Duration
 }
 
 func newLeaseClock(now time.Duration, appliedMs int64) leaseClock {
-	return leaseClock{time.Duration(appliedMs) * time.Millisecond, now}
+	return leaseClock{time.Duration(appliedMs) * time.Millisecond, now, now}
+}
+
+// advance is also called as each entry is applied. Otherwise the wait for several entries would count
+// from the last one's time, and the first one's garbage would fall due early.
+func (c *leaseClock) advance(now time.Duration, appliedMs int64) {
+	limit := time.Duration(appliedMs+catalog.MaxClockLeadMs) * time.Millisecond
+	c.shardTime, c.advancedAt = min(c.shardTime+now-c.advancedAt, limit), now
 }
 
 func (c *leaseClock) read(now time.Duration, appliedMs int64) (ms int64) {
-	limit := time.Duration(appliedMs+catalog.MaxClockLeadMs) * time.Millisecond
-	c.shardTime, c.readAt = min(c.shardTime+now-c.readAt, limit), now
+	c.advance(now, appliedMs)
+	c.readAt = now
 	return c.shardTime.Milliseconds()
 }
 

@@ -231,6 +231,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 func (l *leader) applyNext() {
 	p := l.proposed[0]
 	l.timeCommit(p)
+	l.clock.advance(l.now, p.entry.GetTimeMs())
 	l.proposed, l.entryTicks = slices.Delete(l.proposed, 0, 1), 0
 	if n := len(p.requests); n > 0 {
 		l.batches.Add(n)

@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/catalog"
 )
 
 func TestAnEntryLeavesEarlyOnceHalfAsMuchWaitsAsIsInFlight(t *testing.T) {
@@ -28,5 +30,25 @@ func TestAnEntryLeavesEarlyOnceHalfAsMuchWaitsAsIsInFlight(t *testing.T) {
 		if got := l.Replica().Uncommitted(); got != c.want {
 			t.Errorf("syncs of %v, and commands in groups of %v: %d entries are in flight, want %d", c.sync, c.arrivals, got, c.want)
 		}
+	}
+}
+
+// Garbage and leases allow for the clock being MaxClockLeadMs past their entry when it is applied, and no more.
+func TestAStallCountsFromTheFirstEntryThatWaited(t *testing.T) {
+	l, _ := newLone(t, 0) // With no lease open, no tick reads the clock meanwhile.
+	l.send(beginIngest("absent"))
+	l.Advance(l.now)
+	first := l.leader.proposed[0].entry.GetTimeMs()
+	l.now += 400 * time.Millisecond
+	second := l.send(beginIngest("absent"))
+	l.Advance(l.now)
+	if got := l.Replica().Uncommitted(); got != 2 {
+		t.Fatalf("%d entries are in flight, want 2", got)
+	}
+	l.now += 2 * time.Second
+	l.await(t, second, 0)
+	l.await(t, l.send(beginIngest("absent")), 0)
+	if lead := l.catalog.TimeMs() - first; lead != catalog.MaxClockLeadMs {
+		t.Errorf("just after the stall, the clock is %d ms past its first entry", lead)
 	}
 }
