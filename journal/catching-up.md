@@ -33,4 +33,21 @@ A copy from memory needed one guard that a file did not. A request can be delaye
 | After, 3 shards, the same data | Not run | | 21.2; 18.2 with huge pages |
 | After, 12 shards | About 29 | 634 | 14.0 with huge pages; then 10.7 without, with less log to replay |
 
-So the new boot rule bought little, and shards bought the most. We did not separate the copy's gain from theirs. [The design tier](../docs/design-tier.md) has the final runs.
+So the new boot rule bought little, and shards bought the most. We did not separate the copy's gain from theirs.
+
+## The link that stayed full
+
+We thought that was the end. Then a run with six shards copied everything in 24 s and **never caught up** in the two minutes of load that were left; it took 164 s.
+The new member kept losing its leaders for a second, and applied a quarter of the entries that were being made.
+
+Raft let each shard have 32 MiB in flight to a follower, and a link queues 64 MiB for all shards. Three lagging shards overflowed it. One lost message makes all the later ones useless,
+and Raft sent them again behind the useless ones, so the link stayed full. Heartbeats waited in it too. With twelve shards, no shard had been far enough behind to fill its window. It may also explain the first 94 s.
+
+| Option | |
+| --- | --- |
+| A longer queue | Heartbeats would wait longer still. |
+| A link for each shard | Loses the batching across shards. |
+| **The shards divide one window of 32 MiB** | Nothing is dropped. With 64 shards, one shard can send only 512 KiB for each round trip. |
+
+With that, the same run took 20 s, and the member lost a leader once. That is one run on each side, and we did not count the dropped messages.
+An attempt to show it more cheaply, by pausing a member of a small cluster for 20 s, showed nothing: it caught up by snapshots in 2 s either way. [The design tier](../docs/design-tier.md) has the final runs.
