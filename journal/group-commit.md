@@ -9,7 +9,7 @@ table saves nothing unless the tables' shares ride one write.
 **Choice.**
 
 - No timer. An entry leaves as soon as the one before it has committed, and *before* that one is applied,
-  so the apply overlaps the next syncs. Grants in flight are held as tentative reservations.
+  so the apply overlaps the next syncs. Grants in flight are held as tentative reservations. On a quick disk it [may now leave sooner](overlapping-entries.md).
 - An entry is a flat list of commands. Nothing reads between two of them, so each table's share is atomic
   without any structure of its own, and its version rises once.
 - A slot sends its result and its next poll together. Both ride one entry, and a job costs one durable

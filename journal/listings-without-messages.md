@@ -29,3 +29,30 @@ Alternating runs on 16 cores of a busy machine:
 The two rows are of different minutes, and the second has cheaper commits and pooled buffers on both sides. Without listings, one run of 91788c3 did 39,154.
 
 **Cost.** A run keeps the memory of its whole part alive. A follower would have kept a part for each long-lived run, so it copies the runs of each change.
+
+## Remembering encoded pages
+
+One cell then stood at 42% of PostgreSQL's rate. A version's bytes serve few listings, but most *pages* outlast a version. So 50374d9 encodes a page at a time and keeps
+up to 16 MiB of the results on each node, and a client's runs point into the message instead of into copies.
+
+`cycle --duration 4s --tables 1 --cells 1`, by [the same method](overlapping-entries.md) as for overlapping entries:
+
+| | Jobs/s | Commit p99, ms | Coordinators' CPU, µs a job |
+| --- | --- | --- | --- |
+| Before, be25f4f | 15,500 / 18,200 / 15,100 | 106 / 69 / 95 | 533 / 443 / 531 |
+| The group, 2e25ae1 | 20,900 / 21,000 / 20,600 | 43 / 41 / 44 | 337 / 324 / 336 |
+| Without the memo alone | 20,200 / 21,300 / 19,200 | 45 / 46 / 52 | 385 / 365 / 401 |
+| Without [slowed ingests](table-turns.md#slowing-writers-that-are-ahead-of-their-jobs) alone | 18,800 / 19,300 / 19,300 | 64 / 69 / 72 | 372 / 356 / 366 |
+| A later series: be25f4f | 16,800 / 15,000 / 14,100 | 84 / 115 / 96 | 483 / 517 / 564 |
+| And 556b75e, which slows no ingests | 22,000 / 19,600 / 18,700 | 56 / 64 / 68 | 305 / 338 / 360 |
+
+The memo was a close call. Over these and six more pairs it added 5% to the rate in the median, and lost three. It stays because it saved 9 to 20% of the CPU in all nine.
+We did not separate the decoder from encoding by pages.
+
+Write amplification rose from 3.5 to 3.7. The old code also reaches 3.75 when it runs faster, without listings: a cell that takes more rows has more levels. Every run had 10 inputs a job.
+
+Slowed ingests, since removed, withheld no grants: the rule saw neither claims nor results, and no call was throttled. A counter showed that it never applied at 500 jobs/s, on 4,000 tables,
+one table or one cell. Shares of 64 and 32 in place of 128 changed the median of six runs by under 4%.
+
+**What limits it.** Without listings one cell does about 27,000 jobs/s, on the one core of its leader. The listings cost the rest: in one profile they were
+a third of the lab's CPU, in the process that also holds the workers, and a sixth of the nodes' before any socket call.

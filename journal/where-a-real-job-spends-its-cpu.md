@@ -1,7 +1,7 @@
 # Where a real job spends its CPU
 
 **Problem.** `burst` should reach 85% of `store_jobs_per_s`. It reached 36% at first, and about 48% once workers collected garbage less often.
-It now reaches **64 to 68%**. That is a miss.
+The changes below took it to 64 to 68%, and [four more](#four-smaller-changes) to **about 73%**. That is a miss.
 
 These are jobs/s of the store's own, from `taskset -c 0-15 tamp-lab bench burst --jobs 10000`, alternating, on a 32-core AMD EPYC virtual machine that ran nothing else.
 
@@ -21,7 +21,7 @@ The store shares its cores with everything else, so the ratio compares two sums 
 | --- | --- | --- | --- | --- | --- | --- |
 | The store alone | 2.47 | 1.27, in one process | 0.27, renewing leases | | 0.62 | 4.80 |
 | `burst` before | 3.32 | 4.48, in 60 | 1.22 | 0.22 | 1.08 | 10.64 |
-| `burst` now | 2.57 | 2.76, in 60 | 0.76 | 0.13 | 0.69 | 6.84 |
+| `burst` after | 2.57 | 2.76, in 60 | 0.76 | 0.13 | 0.69 | 6.84 |
 
 85% allows 0.85 ms a job more than the probe uses. The merge takes 0.7 ms, a quarter of a worker, and the coordinators and the lab's readers 0.6 more than during the probe.
 So **workers whose requests cost no more than the probe's would reach 79%**. A faster client or store lowers that, since the probe gets the gain too.
@@ -43,7 +43,7 @@ Two runs of each, of 8,000 jobs, on the quiet machine. The first run of all met 
 | Workers | Jobs/s | Of the store's | Workers' ms a job | Kept |
 | --- | --- | --- | --- | --- |
 | As before | 955 / 1,260 | 46 / 53% | 7.9 / 5.9 | |
-| Linux's `SCHED_BATCH` | 1,278 / 1,260 | 57 / 52% | 5.6 / 5.7 | No |
+| Linux's `SCHED_BATCH` | 1,278 / 1,260 | 57 / 52% | 5.6 / 5.7 | Not then |
 | `SCHED_BATCH` and nice 10 | 1,450 / 1,313 | 60 / 55% | 4.7 / 5.2 | No |
 | `GOMAXPROCS=1` | 1,304 / 1,472 | 56 / 64% | 4.6 / 4.3 | Yes, while the load allows |
 | `GOMAXPROCS=1` and `SCHED_BATCH`, as in all below | 1,521 / 1,395 | 64 / 57% | 4.1 / 4.5 | |
@@ -96,3 +96,35 @@ A loop of `fdatasync` beside threads that unlink, twice:
 It now sends whole pages, and so has one request in flight until it falls behind. In the run with 35.8 ms it did fall behind. With one run of the older code, we have not shown a gain from end to end.
 
 **Slow exits** had the same cause: the lab removed its store's files one at a time, which took 32 s after 8,000 jobs. It now removes 64 at once, which took 10 s. The disk allows no more than about 10,000 a second.
+
+## Four smaller changes
+
+`burst --jobs 6000`, by [the same method](overlapping-entries.md) as for overlapping entries. The last four rows each lack one change of the group.
+
+| | Jobs/s | Of the store's, % | Workers' ms a job |
+| --- | --- | --- | --- |
+| Before, be25f4f | 1,645 / 1,411 / 1,537 | 67 / 67 / 70 | 4.56 / 5.27 / 4.88 |
+| The group, 2e25ae1 | 1,977 / 1,874 / 1,682 | 78 / 74 / 73 | 3.51 / 3.74 / 4.17 |
+| Without [direct socket calls](idle-wake-ups.md) in clients and the S3 adapter (7d3d466) | 1,857 / 1,733 / 1,613 | 74 / 72 / 70 | 3.83 / 4.13 / 4.38 |
+| Without fetching all inputs before reading any (1f63ba1) | 1,924 / 1,869 / 1,675 | 77 / 73 / 69 | 3.87 / 3.93 / 4.36 |
+| Without `SCHED_BATCH` in workers (43daea0) | 1,889 / 1,953 / 1,475 | 70 / 73 / 67 | 3.75 / 3.63 / 4.80 |
+| Without attributes that fit in the inode (1e63a3f) | 1,717 / 1,721 / 1,737 | 72 / 72 / 76 | 4.02 / 3.98 / 3.91 |
+
+The first two save 5 to 9% of a worker each, and add no second path. The other two were unclear, so they ran six more rounds:
+
+| | Jobs/s | Of the store's, % |
+| --- | --- | --- |
+| With both | 1,583 / 1,800 / 1,826 / 1,727 / 1,741 / 1,823 | 70 / 75 / 74 / 70 / 71 / 70 |
+| Without `SCHED_BATCH` | 1,521 / 1,626 / 1,752 / 1,660 / 1,643 / 1,686 | 66 / 70 / 71 / 71 / 70 / 70 |
+| Without short attributes | 1,563 / 1,764 / 1,799 / 1,617 / 1,621 / 1,812 | 73 / 76 / 74 / 76 / 73 / 76 |
+
+`SCHED_BATCH` adds 4 to 11%, now that a worker has one processor, and stays. Short attributes speed the store alone more than the whole, so they **lower the ratio** by about three points.
+They stay for deleting: an object without a block of attributes frees one block fewer, on a disk where syncs queue behind that.
+
+| `--jobs 6000 --rate 500`, commit p99 in ms | Plain | `--delete-delay 5s` | Three more rounds of that |
+| --- | --- | --- | --- |
+| Before, be25f4f | 3.7 / 5.0 / 4.0 | 6.3 / 15.6 / 9.5 | |
+| The group | 3.1 / 3.8 / 3.6 | 3.8 / 19.6 / 4.9 | 4.6 / 3.7 / 4.4 |
+| Without short attributes | | 5.8 / 5.2 / 7.0 | 14.9 / 10.6 / 4.8 |
+
+They won five pairs of six, but the worst run of all had them. The garbage left was 29,000 to 31,000 files with them, and 34,000 to 41,000 without.

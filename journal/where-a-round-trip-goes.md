@@ -19,7 +19,7 @@ once, so the difference of two sums, divided by the jobs, is the mean wait betwe
 
 Both are single runs on a shared machine, and the first was the busier. The shape is what counts: slots circle in three groups, so a round trip is about three
 entry periods, and a period is about the leader's own work on one entry. Across all our runs, the rate times the CPU for a job was nearly constant.
-So only less work helps, and nothing that merely reorders it did.
+We concluded that only less work helps, since nothing that merely reordered it did. [Overlapping entries](overlapping-entries.md) later showed otherwise.
 
 ## What we kept
 
@@ -58,9 +58,9 @@ meanwhile and takes as long. And gains on one machine shrank on another: the sam
 **Not built.** A slot that holds its next job in advance would double the jobs in flight. `--slots 1200` shows what that is worth, about a fifth, at 1.6 times the commit p99, and it would
 keep jobs from free workers. Applying one shard's tables in parallel would break the rule that one goroutine owns a catalog.
 
-## What limits it now
+## What limited it then
 
-It ended at [2.6 times PostgreSQL](../docs/performance.md#against-postgresql), so the goal of 3 was not reached. The safety fixes that followed cost nothing that we could measure:
+It ended at 2.6 times PostgreSQL, short of the goal of 3. The safety fixes that followed cost nothing that we could measure:
 six runs each of 35bf431 and 03b0b19 had the same median, 100,800.
 
 The limit is the leader of the fullest shard, at about 12 µs a job on one core, and three replicas that each apply every job: a third of the coordinators' CPU. System calls and the scheduler are another quarter.
