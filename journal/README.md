@@ -18,7 +18,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
 | [Default shards](default-shards.md) | Why is there one shard for each member? |
-| [Scaling out](scaling-out.md) | Why do nine machines do twice the work of three, and what did real machines find? |
+| [Scaling out](scaling-out.md) | Why do nine machines do only 2.3 times the work of three, and what did real machines find? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |
