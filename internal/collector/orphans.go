@@ -191,7 +191,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, root, folder))
-	return max(2*idleRest, time.Since(start)), err
+	return min(max(2*idleRest, time.Since(start)), maxRevisitRest), err
 }
 
 // due returns the tables to visit now, the longest due first.
