@@ -62,9 +62,6 @@ func TestSeeds(t *testing.T) {
 
 // Some promises can be broken only narrowly, in conditions that few seeds draw.
 func TestNarrowConditions(t *testing.T) {
-	only := func(prefix string) []faultKind {
-		return slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return !strings.HasPrefix(kind.name, prefix) })
-	}
 	for _, test := range []struct {
 		name, reaches string
 		narrow        func(*plan)
@@ -147,4 +144,30 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 		digests[first.Digest] = true
 	}
+}
+
+// Entries overlap on a quick disk, and a stall then applies several at once. About one such seed in 300 once
+// deleted a listed file early, so after a change to the lease clock give this thousands with -seeds.
+func TestStallsOfQuickDisksShortenNoDeleteDelay(t *testing.T) {
+	t.Parallel()
+	first, last, err := ParseSeeds(*seeds)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *seeds == fixedSeeds {
+		last = 40
+	}
+	for seed := first; seed <= last; seed++ {
+		w := newWorld(seed, nil)
+		p := w.plan
+		p.faults, p.faultGap, p.ingestGap, p.collectGap, p.mischief = only("stalled disk"), 700*ms, 100*ms, 20*ms, 1000
+		p.genesis.Settings.DeleteDelayMs, p.syncTime = 300, ms
+		if w.play(); w.err != nil {
+			t.Errorf("seed %d: %v", seed, w.err)
+		}
+	}
+}
+
+func only(prefix string) []faultKind {
+	return slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return !strings.HasPrefix(kind.name, prefix) })
 }
