@@ -341,3 +341,32 @@ It uses only the public client and the S3 adapter, shares no code with `internal
 Six bugs were planted in a scratch copy, five of them together, and each was caught: reads without the leader, a listing memo with too short a key, no delete delay, expiry 1.5 s late,
 a retry that hears "late", and a lent state that claims three entries more than it has. Probes in another copy showed that its fast load reaches steering, slowed ingests and overlapped entries.
 It has no retention, imports, drops or restores, which the second recorder had; that one was not kept.
+
+### Findings
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| The recorder on separate machines: one start of 8,020 took 1.27 s | **A job starved beside idle slots while another format had a backlog in its shard**, against promise 9. A door compared one format's offer with its claims in flight for all formats. On one node with 10 ms syncs, the job had not started after 10 s. It is as old as the door: chaos has one format, and the simulator's backlogs are short. | Not yet fixed in 535299f. Counting claims by format gave 24 ms in a trial. |
+| Simulator, seed 5199194 | **A listed file was deleted early**, against promise 11. Garbage allows for the clock being 500 ms past its entry. When a stall ended and several overlapped entries were applied, the clock ran to 500 ms past the last of them. So the delete delay could be up to 500 ms short. | 785a7ce: the clock is capped as each entry is applied. With only stalls of quick disks, 11 of 3,000 seeds failed before, and none after. That mix is now a test. |
+| A probe of one table that had no workers | **Slowed ingests delayed results**, against promises 8 and 10. With 100 ms syncs and 4,000 writers, d4e268f took commit p99 from 0.82 to 3.56 s and the rate from 8,231 to 800 a second, and nothing reported throttling. | 556b75e reverts it: 0.82 s and 8,149. |
+| The recorder, with an overloaded store | Orphans stayed 4.6 minutes after the drain, where the recorder allows 2.5. One sweep of suspect tables took nearly 5 minutes, and then rested as long. | 535299f: it rests for a minute at most. |
+| Simulator, seed 5140939 | A false alarm. The checker timed a job from its inputs' ingest, although only a later removal had made them adjacent. | 6ab3bc8 |
+| An export with a slow reader | An export that lost its race with expiry failed, rightly, but left its mark for ever. No export that succeeded lost a file, in three runs of 150. | 0d05ba0 |
+| Export, override, then the runbook | The override lost the export's mark, so resuming deleted the manifest's files. | Only stated: export again after an override. |
+| Logs and status | A slow log was blamed on disks while a follower was copying. A copied snapshot counted as jobs a second. A suspended credential works while shard 0 is down, if a shard that was not overridden vouches for it; that is safe, but was not said. | 2409aaf, 8dbe85f |
+
+The audit proposed most of these fixes, so it is no independent check of their design. No revoked credential got in after an override, with 5 members and 3 replicas.
+Parquet files from pyarrow and DuckDB, with values over each type's whole range, read the same in both after a merge; before c95a86b that check fails.
+
+**Throttling for a slow log (bb77e23) excuses nothing in a check**: neither checker reads the status. It does widen promise 9's exception on paper, since any stall of a majority's disks now counts as overload.
+At 500 jobs/s it showed only while every disk was slowed, or while one member was down and another copying.
+
+### Runs before the freeze
+
+| Check | Commits | Result |
+| --- | --- | --- |
+| Simulator, seeds 5000001 to 5220000 | 2e25ae1 to 6827410 | Two failed, above |
+| Simulator with every door crowded, seeds 5300001 to 5308000 | 6827410 | None failed |
+| The recorder on one machine, 21 runs: up to 64 shards, 30,000 jobs/s and ingests of 8,000 files; donors killed or frozen during a copy | 2e25ae1 to 6827410 | No violation. Two had probes built in. |
+| Separate machines: chaos and the recorder with no fault, and with 7 | 2e25ae1 | No violation, and no throttling |
+| Separate machines: the recorder at 12,000 jobs/s with TLS, through 9 power losses of all | c95a86b | No violation |
