@@ -75,7 +75,7 @@ type Session struct {
 func New(member, boot uint64, shards uint32, env Env) *Door {
 	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}}
 	for shard := range shards {
-		d.links = append(d.links, &link{shard: shard})
+		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}})
 	}
 	return d
 }

@@ -257,3 +257,15 @@ func TestOnlyABusyShardThatKeepsUpLosesItsTurnToThisMembersOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimsForOneFormatDoNotUseUpAnothersOffer(t *testing.T) {
+	r := newRig(t, 1)
+	r.call(r.open(1), poll(1, "busy"), poll(2, "busy"))
+	r.Report(r.now, 1, &wire.Report{Term: 1, Number: 1, Door: r.boot, Offers: []*wire.Offer{{Format: "busy", Jobs: 100}, {Format: "quiet", Jobs: 1}}})
+	r.Advance(r.now)
+	r.expect(2)
+	r.call(r.open(2), poll(1, "quiet"), poll(2, "quiet"))
+	if formats := r.expect(1)[0].command.GetClaim().GetPoll().GetFormats(); formats[0] != "quiet" {
+		t.Fatal(formats)
+	}
+}

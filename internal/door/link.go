@@ -36,7 +36,7 @@ type link struct {
 	commitTime     time.Duration
 	successors     []uint64 // For the next Forward.
 	bestReach      uint32
-	claims         int // Without an outcome yet.
+	claims         map[string]int // Without an outcome yet, by the format of the offer that each was made for.
 
 	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.
 	ops      []*op
@@ -52,6 +52,7 @@ type link struct {
 type op struct {
 	id      uint64
 	command *wire.Command
+	format  string // Of the offer that a claim was made for.
 	// The caller, unless the command is the door's own.
 	session *Session
 	call    uint64

@@ -94,7 +94,7 @@ func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
 // claim asks for no more jobs than are on offer, for the slots most lately known to be alive.
 func (d *Door) claim() {
 	hasRoom := func(l *link) bool {
-		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return int(o.GetJobs()) > l.claims })
+		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return int(o.GetJobs()) > l.claims[o.GetFormat()] })
 	}
 	for e := d.polling.Front(); e != nil && slices.ContainsFunc(d.links, hasRoom); e = e.Next() {
 		s := e.Value.(*Session)
@@ -115,20 +115,20 @@ func (d *Door) claimFor(s *Session, group *slots) {
 			if l == nil {
 				return
 			}
-			l.claimFor(w)
+			l.claimFor(w, l.offerFor(d.now, group.formats, s.spared).GetFormat())
 		}
 		group.waiters = slices.Delete(group.waiters, last, last+1)
 	}
 }
 
 // claimFor takes up the waiter's earlier claim if this shard has yet to answer it. A second would get a second job.
-func (l *link) claimFor(w *waiter) {
+func (l *link) claimFor(w *waiter, format string) {
 	if o := w.freed; o != nil && !o.answered && l.find(o.id) == o {
 		w.claim = o
 		return
 	}
-	w.claim = &op{command: w.command, waiter: w}
-	l.claims++
+	w.claim = &op{command: w.command, waiter: w, format: format}
+	l.claims[format]++
 	l.add(w.claim)
 }
 
@@ -145,7 +145,9 @@ func (d *Door) free(claim *op) {
 func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	if !claim.answered {
 		claim.answered = true
-		l.claims--
+		if l.claims[claim.format]--; l.claims[claim.format] == 0 {
+			delete(l.claims, claim.format)
+		}
 	}
 	if claim.sends <= 1 {
 		l.remove(claim)

@@ -58,7 +58,7 @@ func wellServed(other, own *wire.Offer, crowded bool) bool {
 // offerFor returns an offer that has a job left for one of the formats, or nil.
 func (l *link) offerFor(now time.Duration, formats []string, spared int) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return int(o.GetJobs()) > l.claims+spared && slices.Contains(formats, o.GetFormat())
+		return int(o.GetJobs()) > l.claims[o.GetFormat()]+spared && slices.Contains(formats, o.GetFormat())
 	})
 	if i < 0 || l.silent(now) {
 		return nil
