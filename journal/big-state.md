@@ -51,7 +51,7 @@ The 5 s stall in the catch-up is ours. We had put the earlier ones down to the m
 shard 2 going back to the recovered node 11 s after it had the log; the lab saw that node catch up only 10 s later. Raft's progress tells a leader what is stored, not what is applied.
 A follower now says when it has over 4 MiB to apply, and a leader does not rebalance to it until that ends. A replica test shows it, and a full-size run of 30 s on a real disk then stalled for 634 ms.
 
-[The soak on separate machines](../docs/design-tier.md), with real disks, also misses in a few windows. [Scaling out](scaling-out.md) has what it found.
+The first soak on separate machines, with real disks, also missed in a few windows. [Scaling out](scaling-out.md) has what it found.
 
 ## Slow windows were Go's collections
 
@@ -66,3 +66,6 @@ With three shards a leader's loop was 80% busy between collections. During one, 
 | **Huge pages** | The same run, switched over, had mostly 40 to 230 ms; the hosts' other load changed too. Marking and applying both miss the cache at every step. |
 | Ask for huge pages from inside the program | Go offers no call for it, and one would have to find the heap's addresses behind the runtime's back. It is a setting of the machine in the sizing guide. |
 | **Stop copying garbage that is not yet due** | Once deleting began, at minute 10, the p99 went back to 300 to 500 ms. Each deletion copied the rest of its table's last chunk, and the next job copied it again. |
+
+[The final runs](../docs/design-tier.md) had six shards. We began the soak on small pages, hoping to need no setting, and stopped it after 47 windows with a median of 156 ms and three misses.
+On huge pages, straight after and on the same machines, the same minutes had a median of 62. An hour earlier they had had 22, so we suspected the changes for saturation. Alternating runs cleared them: the machines had slowed.

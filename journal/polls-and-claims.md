@@ -66,3 +66,8 @@ The others ran without `bd20329`.
 - **600 parked polls added no thread**, and the busiest node used 5.5 to 5.9% of a core with them against 6.2 to 8.0% with backoff.
   We did not build a thread for each poll.
 - Long polls cost the claims, declines and offers described above. Backoff would need declines too, but no offers.
+
+## Claims are counted by format
+
+A door claims no more jobs than are on offer, but it counted its claims for all formats together. While one format had a backlog, another's single job was never claimed: [the audit](audit.md) saw it wait over 10 s beside idle slots.
+Each claim now counts against the offer that it was made for. Chaos has one format, and so could not see it.
