@@ -346,7 +346,7 @@ It has no retention, imports, drops or restores, which the second recorder had; 
 
 | Found by | Fault | Fix |
 | --- | --- | --- |
-| The recorder on separate machines: one start of 8,020 took 1.27 s | **A job starved beside idle slots while another format had a backlog in its shard**, against promise 9. A door compared one format's offer with its claims in flight for all formats. On one node with 10 ms syncs, the job had not started after 10 s. It is as old as the door: chaos has one format, and the simulator's backlogs are short. | Not yet fixed in 535299f. Counting claims by format gave 24 ms in a trial. |
+| The recorder on separate machines: one start of 8,020 took 1.27 s | **A job starved beside idle slots while another format had a backlog in its shard**, against promise 9. A door compared one format's offer with its claims in flight for all formats. On one node with 10 ms syncs, the job had not started after 10 s. It is as old as the door: chaos has one format, and the simulator's backlogs are short. | 033eaa9 counts claims by format. The same job starts in 24 ms. |
 | Simulator, seed 5199194 | **A listed file was deleted early**, against promise 11. Garbage allows for the clock being 500 ms past its entry. When a stall ended and several overlapped entries were applied, the clock ran to 500 ms past the last of them. So the delete delay could be up to 500 ms short. | 785a7ce: the clock is capped as each entry is applied. With only stalls of quick disks, 11 of 3,000 seeds failed before, and none after. That mix is now a test. |
 | A probe of one table that had no workers | **Slowed ingests delayed results**, against promises 8 and 10. With 100 ms syncs and 4,000 writers, d4e268f took commit p99 from 0.82 to 3.56 s and the rate from 8,231 to 800 a second, and nothing reported throttling. | 556b75e reverts it: 0.82 s and 8,149. |
 | The recorder, with an overloaded store | Orphans stayed 4.6 minutes after the drain, where the recorder allows 2.5. One sweep of suspect tables took nearly 5 minutes, and then rested as long. | 535299f: it rests for a minute at most. |
@@ -370,3 +370,83 @@ At 500 jobs/s it showed only while every disk was slowed, or while one member wa
 | The recorder on one machine, 21 runs: up to 64 shards, 30,000 jobs/s and ingests of 8,000 files; donors killed or frozen during a copy | 2e25ae1 to 6827410 | No violation. Two had probes built in. |
 | Separate machines: chaos and the recorder with no fault, and with 7 | 2e25ae1 | No violation, and no throttling |
 | Separate machines: the recorder at 12,000 jobs/s with TLS, through 9 power losses of all | c95a86b | No violation |
+
+### Runs on the frozen code
+
+The code was frozen three times, since the runs on the first found two of the faults above. Seeds were fresh, time bounds were on, and no run is left out. Local runs had 32 cores, one run at a time;
+a build or a unit test overlapped a few of those on the first two commits. Every p99 includes the outages.
+
+| Chaos at its defaults | Nodes, replicas | Seed | Faults | Acknowledged | Jobs/s | Commit p99 | Slowest start |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 785a7ce | 3, 3 | 3741415264 | 36 | 64,846 | 455 | 1.90 s | 70 ms |
+| | 3, 3 | 2733883212 | 31 | 69,637 | 425 | 1.12 s | 165 ms |
+| | 5, 5 | 1407685468 | 41 | 66,429 | 466 | 2.56 s | 105 ms |
+| | 5, 5 | 227832179 | 41 | 67,274 | 463 | 2.65 s | 150 ms |
+| | 6, 3 | 3267903959 | 35 | 61,374 | 494 | 1.53 s | 57 ms |
+| For 40 s, only killing workers | 3, 3 | 2211166408 | 9 | 41,124 | 488 | 30 ms | 46 ms |
+| 535299f | 3, 3 | 1915675964 | 38 | 68,640 | 425 | 2.93 s | 72 ms |
+| | 5, 5 | 1753677569 | 36 | 70,408 | 457 | 3.08 s | 174 ms |
+| 033eaa9 | 3, 3 | 612798121 | 39 | 77,018 | 423 | 3.06 s | 91 ms |
+| | 3, 3 | 1931825423 | 44 | 73,510 | 435 | 3.10 s | 107 ms |
+| | 5, 5 | 3240207299 | 44 | 62,019 | 480 | 1.46 s | 11 ms |
+| | 5, 5 | 3663245289 | 37 | 69,112 | 435 | 2.29 s | 139 ms |
+| | 6, 3 | 2165722864 | 32 | 63,836 | 483 | 2.36 s | 56 ms |
+
+None had a violation or lost a healthy lease. **None averaged 500 jobs/s**; each had caught up within 7.3 s of its end. Three are over 3 s only by counting outages and overload, in which promise 10 does not hold.
+
+| The recorder on one machine | Runs | Faults | Acknowledged | Violations |
+| --- | --- | --- | --- | --- |
+| 785a7ce, 500 jobs/s: 3, 5 and 6 nodes, two with TLS; one aimed at copies | 4 | 46 | 260,924 | 0 |
+| 785a7ce, 14,922 jobs/s | 1 | 11 | 1,661,767 | 0 |
+| 785a7ce, 6 saturated shards and a stuttering member, 48,958 jobs/s | 1 | 7 | 2,934,671 | **19 late starts**, up to 5.7 s |
+| The same faults on a trial of the first fix, 32,724 jobs/s | 1 | 6 | 1,972,217 | 0 |
+| 535299f, 500 jobs/s, TLS | 1 | 12 | 54,912 | 0 |
+| 033eaa9, 500 jobs/s: 3 replicas with TLS, and 5 | 2 | 22 | 131,273 | 0 |
+| 033eaa9, saturated as above, 37,552 jobs/s | 1 | 6 | 2,253,957 | 0 |
+
+On separate machines, two clusters shared the coordinators' 2 cores and [their faults](../docs/testing.md#on-separate-machines): an open one under chaos, and one with TLS under the recorder. Both were offered 500 jobs/s of 4 inputs.
+
+| Commit | Chaos: replicas, seed | Jobs/s | Violations | Recorder: replicas | Jobs/s | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 785a7ce | 5, 2570785214 | 259 | 0 | 3 | 385 | **Orphans stayed** |
+| 785a7ce | 3, 278641828 | 499 | 0 | 5, metadata only | 522 | **1 late start**, 1.27 s |
+| 535299f | 5, 1561106230 | 499 | 0 | 3, metadata only | 517 | **2 late starts**, up to 1.27 s |
+| 535299f, with only clock jumps and a power loss of all | 5, 1548707260 | 323 | 0 | 3 | 395 | **1 late start**, 1.01 s; the orphans went in time |
+| 033eaa9 | 5, 2167334229 | 499 | 0 | 3, metadata only | 519 | 0 |
+| 033eaa9 | 3, 1559910078 | 499 | 0 | 5, metadata only | 521 | 0 |
+
+In the first and fourth, two loads of real files were more than the store's disk could sync. That was our mistake in the first, and repeated on purpose in the fourth.
+Only the first late start was traced to the starved format. The others fit it, and on 033eaa9 none of 14,769 starts there took 1 s, with or without a fault.
+
+A last run of 033eaa9 offered the recorder's cluster 12,000 jobs/s through 5 power losses of all, and a wipe while another member lost power. It broke nothing in 881,697 results. But it reached only 5,888 jobs/s, half of the run before the freeze.
+The machines had become slower: with no fault, alternately, c95a86b then did 8,625 and 8,733, and 033eaa9 did 9,326 and 9,043.
+
+| `bench overload` | Seed | The leader's disk: capacity, jobs/s | Goodput over it | Every disk: capacity | Goodput over it |
+| --- | --- | --- | --- | --- | --- |
+| 785a7ce | 2322820620 | 64,241 | 0.87 | 8,734 | 1.02 |
+| 785a7ce | 1229653576 | 67,704 | 0.85 | 8,667 | 1.05 |
+| 033eaa9 | 1199548746 | 59,151 | 0.92 | 8,633 | 1.03 |
+
+Nothing was redone. The first ratio has little room above 0.8, and the authors saw 0.67 to 0.97 on 8 busy cores.
+
+| Simulator | Commit | Result |
+| --- | --- | --- |
+| Seeds 5500001 to 5600000 | 535299f | None failed |
+| Seeds 5600001 to 5700000 | 033eaa9 | None failed |
+| Every door crowded, in a scratch copy: seeds 5700001 to 5712000 | 033eaa9 | None failed |
+
+The early deletion showed in one general seed of 220,000, so 100,000 clean seeds do not rule out a fault as rare. `TestSeeds` itself never crowds a door.
+
+### Tests that were changed since the fifth audit
+
+| Change | Judgement |
+| --- | --- |
+| The checker times a job from the removal that made it possible | Right, and tested both ways. Stricter too: a removal no longer waives the table's later starts. |
+| The checker keeps short polls, for the slowest start | As strict: the same waits are violations. |
+| A silent node is left after 750 ms, not 1 s | Stricter upper limits, and a window as wide. |
+| A paused table's drop is refused; an override suspends credentials; deleting backups needs more flags | Each test now demands the refusal, and then all that it did before. The simulator retries a refused drop only in seeds with overrides. |
+| Tests of a damaged snapshot file on a donor | Right: donors no longer read that file. A test of real nodes shows that copies survive its damage. |
+| The stored fixture was rewritten three times, and its list of commands became one of fields | Stricter. Nothing was released yet; that the older samples still opened is their authors' account. |
+| A replica seed with 200,000 pending events fails | Stricter. |
+| The slow listing's test has a second case | The first is unchanged. |
+| Tests of zeroed log files, held commit notices and slowed ingests were removed | They went with their features, and the test of a damaged log is as it was. |
