@@ -15,7 +15,7 @@ import (
 type hint struct {
 	catalog.Place
 	quiet bool
-	since time.Duration // When it became fresh. Only status uses it.
+	since time.Duration // When it became fresh.
 }
 
 // freshHints are examined oldest first. Removing one only takes it out of the set, which is all

@@ -49,7 +49,8 @@ func TestACrowdedDoorPassesOverOnlyShardsWhoseJobsHardlyWait(t *testing.T) {
 		r.commit(0, c.commands)
 		turns := 0
 		for range 10 {
-			turns += int(r.linkWithWork(&Session{}, []string{"f"}).shard)
+			l, _ := r.linkWithWork(&Session{}, []string{"f"})
+			turns += int(l.shard)
 		}
 		if turns != c.turns {
 			t.Errorf("%+v: the other shard got %d turns of 10", c, turns)

@@ -250,7 +250,8 @@ func TestOnlyABusyShardThatKeepsUpLosesItsTurnToThisMembersOwn(t *testing.T) {
 		r.Report(0, 2, &wire.Report{Shard: 1, Term: 1, Offers: []*wire.Offer{c.other}})
 		turns := 0
 		for range 10 {
-			turns += int(r.linkWithWork(&Session{}, []string{"f"}).shard)
+			l, _ := r.linkWithWork(&Session{}, []string{"f"})
+			turns += int(l.shard)
 		}
 		if turns != c.turns {
 			t.Errorf("%s: the other shard got %d turns of 10, want %d", c.name, turns, c.turns)

@@ -94,7 +94,7 @@ func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
 // claim asks for no more jobs than are on offer, for the slots most lately known to be alive.
 func (d *Door) claim() {
 	hasRoom := func(l *link) bool {
-		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return int(o.GetJobs()) > l.claims[o.GetFormat()] })
+		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return l.unclaimed(o) > 0 })
 	}
 	for e := d.polling.Front(); e != nil && slices.ContainsFunc(d.links, hasRoom); e = e.Next() {
 		s := e.Value.(*Session)
@@ -111,11 +111,11 @@ func (d *Door) claimFor(s *Session, group *slots) {
 	for len(group.waiters) > 0 {
 		last := len(group.waiters) - 1
 		if w := group.waiters[last]; !w.done {
-			l := d.linkWithWork(s, group.formats)
+			l, offer := d.linkWithWork(s, group.formats)
 			if l == nil {
 				return
 			}
-			l.claimFor(w, l.offerFor(d.now, group.formats, s.spared).GetFormat())
+			l.claimFor(w, offer.GetFormat())
 		}
 		group.waiters = slices.Delete(group.waiters, last, last+1)
 	}

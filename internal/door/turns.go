@@ -13,15 +13,17 @@ const (
 	busyRate = 5000
 )
 
-// linkWithWork picks the shard for a claim. Shards take turns, but a session stays with one for a
+// linkWithWork picks the shard and the offer for a claim. Shards take turns, but a session stays with one for a
 // moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
 // go out in one message. Longer jobs see a new shard at each poll.
-func (d *Door) linkWithWork(s *Session, formats []string) *link {
+func (d *Door) linkWithWork(s *Session, formats []string) (*link, *wire.Offer) {
 	if d.now >= s.spareUntil {
 		s.spared = 0
 	}
-	if s.link != nil && d.now < s.linkUntil && s.link.offerFor(d.now, formats, s.spared) != nil {
-		return s.link
+	if s.link != nil && d.now < s.linkUntil {
+		if offer := s.link.offerFor(d.now, formats, s.spared); offer != nil {
+			return s.link, offer
+		}
 	}
 	var own *wire.Offer
 	for _, l := range d.links {
@@ -34,10 +36,10 @@ func (d *Door) linkWithWork(s *Session, formats []string) *link {
 		l := d.links[d.nextLink]
 		if offer := l.offerFor(d.now, formats, s.spared); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
 			s.link, s.linkUntil = l, d.now+shardTurn
-			return l
+			return l, offer
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // wellServed reports whether another member's shard can lose its turn to one that this member leads, which
@@ -58,10 +60,12 @@ func wellServed(other, own *wire.Offer, crowded bool) bool {
 // offerFor returns an offer that has a job left for one of the formats, or nil.
 func (l *link) offerFor(now time.Duration, formats []string, spared int) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return int(o.GetJobs()) > l.claims[o.GetFormat()]+spared && slices.Contains(formats, o.GetFormat())
+		return l.unclaimed(o) > spared && slices.Contains(formats, o.GetFormat())
 	})
 	if i < 0 || l.silent(now) {
 		return nil
 	}
 	return l.offers[i]
 }
+
+func (l *link) unclaimed(o *wire.Offer) int { return int(o.GetJobs()) - l.claims[o.GetFormat()] }

@@ -18,6 +18,5 @@ func (l *leader) gathering() bool {
 			rests, doors = rests+link.rest, doors+1
 		}
 	}
-	waiting := l.queue.Size().Items + len(l.claims) + len(l.renewals)
-	return rests > 0 && l.now-l.cutAt < restsPerEntry*rests/doors && waiting < worthyItems
+	return rests > 0 && l.now-l.cutAt < restsPerEntry*rests/doors && l.waiting().Items < worthyItems
 }

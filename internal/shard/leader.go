@@ -144,6 +144,13 @@ func (l *leader) backlog() int {
 	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
 }
 
+// waiting measures what the next entries must carry.
+func (l *leader) waiting() batcher.Size {
+	size := l.queue.Size()
+	size.Items += len(l.claims) + len(l.renewals)
+	return size
+}
+
 // propose is group commit. It waits for a time only while the doors are crowded.
 func (l *leader) propose() {
 	if l.unproposed == nil && l.mayCut() && !l.gathering() {

@@ -22,8 +22,7 @@ func (l *leader) mayCut() bool {
 	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
 		flying.Items, flying.Bytes = flying.Items+len(p.requests), flying.Bytes+len(p.data)
 	}
-	waiting := l.queue.Size()
-	waiting.Items += len(l.claims) + len(l.renewals)
+	waiting := l.waiting()
 	all := batcher.Size{Items: flying.Items + waiting.Items, Bytes: flying.Bytes + waiting.Bytes}
 	return 2*waiting.Items >= max(flying.Items, 1) && !all.Reaches(entryLimit) && l.replica.SyncTime() < slowSync
 }
