@@ -3,4 +3,4 @@
 package tamp
 
 //go:generate go tool -modfile=tools/go.mod buf generate
-//go:generate go tool -modfile=tools/go.mod buf generate --template internal/gateway/buf.gen.yaml
+//go:generate go tool -modfile=tools/go.mod buf generate --template internal/server/gateway/buf.gen.yaml

@@ -18,14 +18,14 @@ const module = "github.com/quarrystone/tamp/"
 // The core is made of step machines, so that a simulation runs the shipped code from a seed.
 // Each package may import those listed for it, and the messages.
 var core = map[string][]string{
-	"internal/catalog":   {},
-	"internal/dispatch":  {"internal/catalog"},
-	"internal/batcher":   {"internal/catalog"},
-	"internal/histogram": {},
-	"internal/recovery":  {},
-	"internal/replica":   {"internal/recovery"},
-	"internal/shard":     {"internal/catalog", "internal/dispatch", "internal/batcher", "internal/replica", "internal/recovery", "internal/histogram"},
-	"internal/door":      {"internal/catalog", "internal/histogram"},
+	"internal/core/catalog":   {},
+	"internal/core/dispatch":  {"internal/core/catalog"},
+	"internal/core/batcher":   {"internal/core/catalog"},
+	"internal/core/histogram": {},
+	"internal/core/recovery":  {},
+	"internal/core/replica":   {"internal/core/recovery"},
+	"internal/core/shard":     {"internal/core/catalog", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
+	"internal/core/door":      {"internal/core/catalog", "internal/core/histogram"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire"}
@@ -77,11 +77,13 @@ func impurities(files *token.FileSet, file *ast.File) []string {
 }
 
 func TestCoreIsPureAndImportsOnlyDownwards(t *testing.T) {
-	for dir, allowed := range core {
+	dirs, _ := filepath.Glob("internal/core/*") // The pattern is valid.
+	if len(dirs) != len(core) {
+		t.Errorf("internal/core holds %q; update the list of core packages", dirs)
+	}
+	for _, dir := range dirs {
+		allowed := core[dir]
 		names, _ := filepath.Glob(dir + "/*.go")
-		if len(names) == 0 {
-			t.Errorf("%s has no Go files; update the list of core packages", dir)
-		}
 		for _, name := range names {
 			if strings.HasSuffix(name, "_test.go") {
 				continue
@@ -133,7 +135,7 @@ func TestPackagesLinkOnlyWhatTheyNeed(t *testing.T) {
 		"./worker": heavy,
 		// The coordinator never opens a data file.
 		"./internal/server": {module + "format", module + "worker"},
-		"./cmd/tamp":        {module + "internal/sim", module + "internal/lab"},
+		"./cmd/tamp":        {module + "internal/proof"},
 	} {
 		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", pkg).CombinedOutput()
 		if err != nil {

@@ -27,7 +27,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/socket"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )

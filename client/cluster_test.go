@@ -19,8 +19,8 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/local"
-	"github.com/quarrystone/tamp/internal/memstore"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )

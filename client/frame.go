@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

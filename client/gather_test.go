@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/scripted"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
 )
 
 func TestASmallFrameWaitsOnlyWhileManyAnswersAreOwed(t *testing.T) {

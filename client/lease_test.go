@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/scripted"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

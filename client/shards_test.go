@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

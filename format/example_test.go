@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
-	"github.com/quarrystone/tamp/internal/memstore"
+	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )

@@ -13,7 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
-	"github.com/quarrystone/tamp/internal/store/storetest"
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"

@@ -22,7 +22,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quarrystone/tamp/internal/store/storetest"
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/codec"
-	"github.com/quarrystone/tamp/internal/scripted"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/scripted"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )

@@ -11,8 +11,8 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/quarrystone/tamp/internal/lab"
-	"github.com/quarrystone/tamp/internal/lab/chaos"
+	"github.com/quarrystone/tamp/internal/proof/chaos"
+	"github.com/quarrystone/tamp/internal/proof/lab"
 )
 
 const usage = `Usage: tamp-lab COMMAND

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/local"
-	"github.com/quarrystone/tamp/internal/store/storetest"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/memstore"
+	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )

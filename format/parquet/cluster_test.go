@@ -13,7 +13,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )

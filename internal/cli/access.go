@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/secret"
+	"github.com/quarrystone/tamp/internal/server/access"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/retention"
+	"github.com/quarrystone/tamp/internal/chores/retention"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

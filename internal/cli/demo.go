@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/quarrystone/tamp/internal/demo"
+	"github.com/quarrystone/tamp/internal/dev/demo"
 )
 
 type demoCmd struct {

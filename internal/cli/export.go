@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/dev/local"
 )
 
 const variablePrefix = "TAMP_"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
-	"github.com/quarrystone/tamp/internal/backup"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/overview"
+	"github.com/quarrystone/tamp/internal/server/overview"
 )
 
 type nodeCmd struct {

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/rowfile"
+	"github.com/quarrystone/tamp/internal/cli/rowfile"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/quarrystone/tamp/internal/access"
+	"github.com/quarrystone/tamp/internal/dev/store"
 	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/procs"
 	"github.com/quarrystone/tamp/internal/server"
-	"github.com/quarrystone/tamp/internal/store"
+	"github.com/quarrystone/tamp/internal/server/access"
 )
 
 type logFlags struct {

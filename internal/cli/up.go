@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/local"
+	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

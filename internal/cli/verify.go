@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quarrystone/tamp/internal/verify"
+	"github.com/quarrystone/tamp/internal/cli/verify"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/transport"
+	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/histogram"
+	"github.com/quarrystone/tamp/internal/core/histogram"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

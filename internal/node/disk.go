@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/logstore"
-	"github.com/quarrystone/tamp/internal/replica"
-	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 

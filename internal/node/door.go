@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/door"
+	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 

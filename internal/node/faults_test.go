@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/quarrystone/tamp/internal/logstore"
+	"github.com/quarrystone/tamp/internal/node/logstore"
 )
 
 func (c *testCluster) wipe(n *testNode) {

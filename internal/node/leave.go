@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/core/replica"
 )
 
 const (

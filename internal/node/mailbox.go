@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/core/replica"
 )
 
 // Past this, messages from other machines are dropped as the network might drop them.

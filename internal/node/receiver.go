@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/logstore"
-	"github.com/quarrystone/tamp/internal/transport"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/logstore"
-	"github.com/quarrystone/tamp/internal/replica"
-	"github.com/quarrystone/tamp/internal/shard"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )

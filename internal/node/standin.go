@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 

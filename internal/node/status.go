@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/replica"
+	"github.com/quarrystone/tamp/internal/core/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

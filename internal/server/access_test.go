@@ -64,7 +64,7 @@ func walk(t *testing.T, rules map[string]string, what string, callers []string, 
 	t.Helper()
 	roles, stated := rules[what]
 	if !stated {
-		t.Errorf("%s has no stated role: give it one in internal/access/roles.go, in docs/security.md and in this test", what)
+		t.Errorf("%s has no stated role: give it one in internal/server/access/roles.go, in docs/security.md and in this test", what)
 		return
 	}
 	for _, name := range callers {

@@ -5,12 +5,12 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/quarrystone/tamp/internal/api"
-	"github.com/quarrystone/tamp/internal/backup"
-	"github.com/quarrystone/tamp/internal/catalog"
-	"github.com/quarrystone/tamp/internal/collector"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/node"
-	"github.com/quarrystone/tamp/internal/retention"
+	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )

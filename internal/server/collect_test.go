@@ -8,8 +8,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )

@@ -8,10 +8,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/tamp/internal/dashboard"
-	"github.com/quarrystone/tamp/internal/gateway"
-	"github.com/quarrystone/tamp/internal/metrics"
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server/dashboard"
+	"github.com/quarrystone/tamp/internal/server/gateway"
+	"github.com/quarrystone/tamp/internal/server/metrics"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/tamp/internal/access"
+	"github.com/quarrystone/tamp/internal/server/access"
 )
 
 // security is what a node with secrets adds to its servers. The zero value adds nothing.

@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/access"
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"

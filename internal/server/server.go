@@ -18,10 +18,10 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/quarrystone/tamp/internal/access"
-	"github.com/quarrystone/tamp/internal/api"
-	"github.com/quarrystone/tamp/internal/codec"
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/server/api"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

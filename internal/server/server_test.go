@@ -150,7 +150,7 @@ func TestEveryPlainCallHasARoute(t *testing.T) {
 	methods := tampv1.File_proto_tamp_v1_tamp_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
 		if m := methods.Get(i); !m.IsStreamingClient() && !strings.Contains(string(openAPI), fmt.Sprintf(`"operationId": %q`, m.Name())) {
-			t.Errorf("%s has no HTTP route: add one to internal/gateway/routes.yaml and run go generate", m.Name())
+			t.Errorf("%s has no HTTP route: add one to internal/server/gateway/routes.yaml and run go generate", m.Name())
 		}
 	}
 }

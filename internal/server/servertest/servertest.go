@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/quarrystone/tamp/internal/codec"
+	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )

@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// How often a leader looks at its own catalog for something to do.
+	rest           = 100 * time.Millisecond
+	stepTimeout    = 10 * time.Second
+	maxReasonBytes = 1000
+)
+
+// A Shard is a replica through which the steps of backups are logged.
+type Shard interface {
+	chores.Shard
+	// Step logs a step on any shard, and returns the backup that it concerns.
+	Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error)
+}
+
+// A keeper does one replica's work while it leads. Each decision is logged before it is carried out,
+// and carrying one out twice does no harm. Only storing a backup needs a view that is current.
+type keeper struct {
+	genesis *tampv1.Genesis
+	id      uint32
+	shard   Shard
+	log     *slog.Logger
+	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
+	saved   uint64
+	savedAt time.Time
+}
+
+// A view is what a keeper takes from the catalog.
+type view struct {
+	*wire.Backups
+	settings *tampv1.Settings
+	frozen   io.WriterTo
+}
+
+func (v *view) take(c *catalog.Catalog) { *v = view{c.Backups(), c.Settings(), c.FrozenForBackup()} }
+
+// NewRequest returns a number for a new request.
+func NewRequest() uint64 { return rand.Uint64() | 1 }
+
+// Begin returns the step that begins a request's backup, or asks after it.
+func Begin(genesis *tampv1.Genesis, request uint64) *wire.BackupStep {
+	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: genesis.GetClusterId(), Request: request, WallMs: time.Now().UnixMilli()}
+}
+
+// Run does a shard's part in backups whenever this node leads it, until ctx ends.
+func Run(ctx context.Context, genesis *tampv1.Genesis, id uint32, shard Shard, log *slog.Logger) {
+	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
+		return
+	}
+	k := &keeper{genesis: genesis, id: id, shard: shard, log: log}
+	var steps sync.WaitGroup
+	start := func(name string, do task) {
+		steps.Go(func() { chores.Runner{Shard: shard, Idle: rest, Log: log}.Repeat(ctx, name, k.stepOf(do)) })
+	}
+	start("saving a backup", k.savePart)
+	start("releasing the files of old backups", k.release)
+	if id == catalog.BackupShard {
+		start("scheduling and expiring backups", (&registrar{keeper: k}).step)
+		for other := range genesis.GetShards() {
+			if other != id {
+				start(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))
+			}
+		}
+	}
+	steps.Wait()
+}
+
+// A task acts on a view that may be behind.
+type task func(context.Context, view) error
+
+func (k *keeper) stepOf(do task) chores.Step {
+	return func(ctx context.Context) (time.Duration, error) {
+		var v view
+		if err := k.shard.Inspect(ctx, v.take); err != nil {
+			return 0, err
+		}
+		return rest, do(ctx, v)
+	}
+}
+
+func (k *keeper) logStep(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return k.shard.Step(ctx, shard, step)
+}
+
+func (k *keeper) advance(ctx context.Context, kind wire.BackupStep_Kind, id ID) (*wire.BackupHold, error) {
+	return k.logStep(ctx, catalog.BackupShard, &wire.BackupStep{Kind: kind, Number: id.Number})
+}
+
+func (k *keeper) fail(ctx context.Context, id ID, cause error) error {
+	reason := cause.Error()
+	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FAIL, Number: id.Number, Reason: strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?")}
+	hold, err := k.logStep(ctx, catalog.BackupShard, step)
+	if hold.GetState() == wire.BackupState_BACKUP_STATE_FAILED {
+		k.log.Warn("a backup failed", "backup", id, "error", cause)
+	}
+	return err
+}
+
+// stillRuns asks a quorum. A deposed leader that trusted its own view could store a backup that has ended, and so holds no files.
+func (k *keeper) stillRuns(ctx context.Context, id ID) (runs bool, err error) {
+	var v view
+	if err := k.shard.Read(ctx, v.take); err != nil {
+		return false, err
+	}
+	return catalog.RunningBackup(v.Backups).GetNumber() == id.Number, nil
+}
+
+// savePart uploads this shard's part of the running backup, unless an earlier leader has.
+func (k *keeper) savePart(ctx context.Context, v view) error {
+	hold := catalog.RunningBackup(v.Backups)
+	if hold == nil || hold.Number == k.saved && time.Since(k.savedAt) < tidyEvery {
+		return nil
+	}
+	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {
+		return err
+	}
+	vault, err := Open(v.settings)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	p := part{headerOf(IDOf(hold), k.id, k.genesis.GetShards()), v.frozen}
+	switch _, err = vault.store.Stat(ctx, vault.partPath(p.header)); {
+	case !errors.Is(err, fs.ErrNotExist):
+	case p.state == nil:
+		err = errors.New("its new leader does not have the state that was frozen")
+	default:
+		var size int64
+		start := time.Now()
+		if size, err = vault.save(ctx, p); err == nil {
+			k.log.Debug("saved a part of a backup", "bytes", size, "took", time.Since(start))
+		}
+	}
+	// A node that has lost the lead may also have lost the store, and its successor may not have.
+	if err != nil && ctx.Err() == nil && k.shard.Leads() {
+		err = k.fail(ctx, IDOf(hold), fmt.Errorf("shard %d: %w", k.id, err))
+	}
+	if err == nil {
+		k.saved, k.savedAt = hold.Number, time.Now()
+	}
+	return err
+}
+
+// release turns the files of ended holds into garbage, a bounded step at a time.
+func (k *keeper) release(ctx context.Context, v view) (err error) {
+	for err == nil && v.ReleaseFrom != 0 && k.shard.Leads() {
+		if _, err = k.logStep(ctx, k.id, &wire.BackupStep{Kind: wire.BackupStep_KIND_RELEASE}); err == nil {
+			err = k.shard.Inspect(ctx, v.take)
+		}
+	}
+	return err
+}
+
+// informer returns the task that tells another shard of each change to the register. It also repeats
+// itself now and then, for a shard that has lost history.
+func (k *keeper) informer(shard uint32) task {
+	var told *wire.Backups
+	var at time.Time
+	return func(ctx context.Context, v view) error {
+		if v.Last == 0 || v.Backups == told && time.Since(at) < tidyEvery {
+			return nil
+		}
+		_, err := k.logStep(ctx, shard, catalog.FollowStep(v.Backups))
+		if err == nil {
+			told, at = v.Backups, time.Now()
+		}
+		return err
+	}
+}

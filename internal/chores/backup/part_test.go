@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+)
+
+var someID = ID{Cluster: 0xabc, Number: 1_767_366_245_678}
+
+func somePart(t testing.TB) []byte {
+	var b bytes.Buffer
+	if err := logstore.WriteFramed(&b, partMagic, part{headerOf(someID, 0, 2), catalog.New(0, 1, nil).Freeze()}); err != nil {
+		t.Fatal(err)
+	}
+	return b.Bytes()
+}
+
+func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
+	whole, header := somePart(t), headerOf(someID, 0, 2)
+	if _, err := decodePart(bytes.NewReader(whole), header); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := decodePart(bytes.NewReader(whole), headerOf(someID, 1, 2)); err == nil {
+		t.Error("one shard's part passed for another's")
+	}
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for _, bad := range [][]byte{flipped, whole[:i]} {
+			if _, err := decodePart(bytes.NewReader(bad), header); err == nil {
+				t.Errorf("damage at byte %d passed", i)
+			}
+		}
+	}
+}
+
+func FuzzDecodePart(f *testing.F) {
+	f.Add(somePart(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := decodePart(bytes.NewReader(data), headerOf(someID, 0, 2)); err == nil && c == nil {
+			t.Error("no catalog and no error")
+		}
+	})
+}
+
+func FuzzParseID(f *testing.F) {
+	for _, text := range []string{"0000000000000abc-20260102T150405.678Z", "abc-20260102T150405.678Z", "../x", ""} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		id, err := ParseID(text)
+		if err == nil && id.String() != text || text == someID.String() && id != someID {
+			t.Errorf("%q parsed as %v, %v", text, id, err)
+		}
+	})
+}

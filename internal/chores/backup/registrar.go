@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	// A backup that has run this long has failed, so a shard that is down cannot keep files held.
+	maxRunning = time.Hour
+	// A scheduled backup that failed is tried again after this, or after the interval if that is shorter.
+	retryAfter = 5 * time.Minute
+	// How often the register is compared with the store, when it has not changed.
+	tidyEvery = 30 * time.Second
+)
+
+// A registrar is the task of shard 0 that begins, completes and expires backups.
+type registrar struct {
+	*keeper
+	tidied   *wire.Backups
+	tidiedAt time.Time
+}
+
+func (r *registrar) step(ctx context.Context, v view) error {
+	running, now := catalog.RunningBackup(v.Backups), time.Now()
+	every := time.Duration(v.settings.GetBackupEveryMs()) * time.Millisecond
+	due := running == nil && apart(now, v.ScheduleMs) >= every && apart(now, v.AttemptMs) >= min(every, retryAfter)
+	untidy := v.Last != 0 && (v.Backups != r.tidied || now.Sub(r.tidiedAt) >= tidyEvery)
+	switch {
+	case v.ScheduleMs == 0:
+		_, err := r.logStep(ctx, r.id, &wire.BackupStep{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: now.UnixMilli()})
+		return err
+	case running != nil && apart(now, v.AttemptMs) > maxRunning:
+		return r.fail(ctx, IDOf(running), fmt.Errorf("it did not finish in %v: check that every shard has a leader that reaches the store", maxRunning))
+	case running == nil && !due && !untidy:
+		return nil
+	}
+	vault, err := Open(v.settings)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	if running != nil {
+		return r.complete(ctx, vault, IDOf(running))
+	}
+	// Listing first also keeps holds from piling up while the store is down.
+	if err := r.shard.Read(ctx, v.take); err != nil {
+		return err
+	}
+	stored, err := vault.List(ctx)
+	if err != nil {
+		return err
+	}
+	// A store that refuses to delete must not stop new backups.
+	if err = r.tidy(ctx, vault, v, stored); err == nil {
+		r.tidied, r.tidiedAt = v.Backups, now
+	}
+	if due && apart(now, v.AttemptMs) >= min(every, retryAfter) {
+		_, beginErr := r.logStep(ctx, r.id, Begin(r.genesis, NewRequest()))
+		err = errors.Join(err, beginErr)
+	}
+	return err
+}
+
+// apart is unsigned, so that a clock which was once far ahead does not stop the schedule.
+func apart(now time.Time, unixMs int64) time.Duration { return now.Sub(time.UnixMilli(unixMs)).Abs() }
+
+func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
+	in, err := vault.Find(ctx, id)
+	if err != nil || !in.hasParts() {
+		return err
+	}
+	if runs, err := r.stillRuns(ctx, id); !runs {
+		return err
+	}
+	if err := vault.mark(ctx, id, completeName); err != nil {
+		return err
+	}
+	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
+	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
+		r.log.Info("made a backup", "backup", id, "bytes", in.Bytes)
+	}
+	return err
+}
+
+// tidy makes the register and the store agree. The listing must have begun after the view was read:
+// a backup that was complete by then and is not listed has been deleted.
+func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Info) (err error) {
+	byID := map[ID]Info{}
+	for _, in := range stored {
+		byID[in.ID] = in
+	}
+	// Expiry is by count, so that no clock can expire the last good backups.
+	keep := v.settings.GetBackupsKept()
+	for _, hold := range slices.Backward(v.Holds) {
+		id := IDOf(hold)
+		in := byID[id]
+		delete(byID, id)
+		in.ID = id
+		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || in.Claimed()
+		switch complete := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE; {
+		case hold.State == wire.BackupState_BACKUP_STATE_RUNNING, exists && !own:
+		case complete && exists && keep > 0:
+			keep--
+		case complete:
+			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
+			err = errors.Join(err, expireErr)
+		default:
+			err = errors.Join(err, r.remove(ctx, vault, in, own))
+		}
+	}
+	// What a deposed leader uploaded late. A complete backup that the register lacks is from lost history, and stays.
+	for id, in := range byID {
+		if r.ended(v, id) && !in.Complete() {
+			_, expireErr := vault.expire(ctx, in)
+			err = errors.Join(err, expireErr)
+		}
+	}
+	if v.Backups != r.tidied {
+		err = errors.Join(err, r.abortUploads(ctx, vault, v))
+	}
+	return err
+}
+
+// ended reports whether a backup is this cluster's, and can never again be running.
+func (r *registrar) ended(v view, id ID) bool {
+	return id.Cluster == r.genesis.GetClusterId() && id.Number <= v.Last && id.Number != catalog.RunningBackup(v.Backups).GetNumber()
+}
+
+// remove ends a hold only once its backup is gone. No cluster deletes another's backup.
+func (r *registrar) remove(ctx context.Context, vault *Vault, in Info, own bool) error {
+	if own {
+		if gone, err := vault.expire(ctx, in); err != nil || !gone {
+			return err
+		}
+	}
+	_, err := r.advance(ctx, wire.BackupStep_KIND_FORGET, in.ID)
+	if err == nil {
+		r.log.Info("a backup is gone, and no longer holds files", "backup", in.ID)
+	}
+	return err
+}
+
+// abortUploads ends the multipart uploads that dead leaders left, which no listing of objects shows.
+func (r *registrar) abortUploads(ctx context.Context, vault *Vault, v view) error {
+	uploads, err := vault.store.ListMultiparts(ctx, vault.folder())
+	for _, upload := range uploads {
+		folder, _, _ := strings.Cut(strings.TrimPrefix(upload.Path, vault.folder()), "/")
+		if id, badID := ParseID(folder); badID == nil && r.ended(v, id) {
+			err = errors.Join(err, vault.store.AbortMultipart(ctx, upload))
+		}
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const parallelChecks = 32
+
+// A Survey compares a backup with the store.
+type Survey struct {
+	Tables, Files, Rows uint64
+	// Credentials names those that were valid when it was made.
+	Credentials []string
+	// Missing are the files that it names and that are absent, or have another size.
+	Missing []string
+	// Unknown are objects that Tamp named, and that the backup knows nothing of: later writes, for the most
+	// part. Another cluster's files under the same root are among them.
+	Unknown []s3store.Entry
+}
+
+// Survey reads and verifies every shard of a complete backup, and lists the whole root.
+func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
+	s := &Survey{}
+	// The size of each live file that is not yet found, and 0 for every other known path.
+	sizes := map[string]uint64{}
+	for shard := range in.Shards {
+		c, err := v.Load(ctx, in, shard)
+		if err != nil {
+			return nil, err
+		}
+		for t := range c.TablesAfter(0) {
+			s.add(t, sizes)
+		}
+		for _, credential := range c.Credentials().GetCredentials() {
+			if shard == catalog.CredentialShard && !credential.Revoked {
+				s.Credentials = append(s.Credentials, credential.Name)
+			}
+		}
+	}
+	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
+		if size, known := sizes[object.Path]; known && size == uint64(object.Bytes) {
+			sizes[object.Path] = 0
+		} else if _, ours := catalog.ParsePath(v.root, object.Path); ours && !known {
+			s.Unknown = append(s.Unknown, object)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.Missing, err = v.missing(ctx, sizes)
+	return s, err
+}
+
+func (s *Survey) add(t *catalog.Table, sizes map[string]uint64) {
+	for path := range t.Known {
+		sizes[path] = 0
+	}
+	if t.Dropped() {
+		return
+	}
+	info := t.Info()
+	s.Tables, s.Files, s.Rows = s.Tables+1, s.Files+info.Files, s.Rows+info.Rows
+	t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		for _, f := range run.Files {
+			sizes[f.Path] = f.Bytes
+		}
+		return true
+	})
+}
+
+// missing asks for each file that the listing did not show, since an imported one may lie outside the root.
+func (v *Vault) missing(ctx context.Context, sizes map[string]uint64) ([]string, error) {
+	var (
+		mu      sync.Mutex
+		missing []string
+	)
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelChecks)
+	for path, want := range sizes {
+		if want == 0 {
+			continue
+		}
+		checks.Go(func() error {
+			size, err := v.store.Stat(ctx, path)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if err != nil || uint64(size) != want {
+				mu.Lock()
+				defer mu.Unlock()
+				missing = append(missing, path)
+			}
+			return nil
+		})
+	}
+	err := checks.Wait()
+	slices.Sort(missing)
+	return missing, err
+}

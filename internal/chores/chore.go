@@ -1,0 +1,62 @@
+// Package chores runs the work that a shard's leader does beside its loop, such as deleting and backing up.
+package chores
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+)
+
+const (
+	// MaxBackoff is the longest rest after failures, each of which doubles it.
+	MaxBackoff = 15 * time.Second
+	// WarningInterval is how often a lasting failure is logged.
+	WarningInterval = time.Minute
+)
+
+// A Shard is one node's replica of a shard. The functions given to it run on the shard's loop.
+type Shard interface {
+	Leads() bool
+	// Inspect shows the catalog as this replica has it, which may be behind. It sends no message.
+	Inspect(context.Context, func(*catalog.Catalog)) error
+	// Read shows a catalog that includes everything acknowledged before the call.
+	Read(context.Context, func(*catalog.Catalog)) error
+}
+
+// A Step does some of a chore, and says how long to rest before the next.
+type Step func(context.Context) (rest time.Duration, err error)
+
+// A Runner runs the chores of one replica.
+type Runner struct {
+	Shard Shard
+	// Idle is the rest while this node does not lead, and after a first failure.
+	Idle time.Duration
+	Log  *slog.Logger
+}
+
+// Repeat runs a chore's steps whenever this node leads the shard, until ctx ends.
+func (r Runner) Repeat(ctx context.Context, name string, step Step) {
+	var warned time.Time
+	for backoff := r.Idle; ; {
+		rest, err := r.Idle, error(nil)
+		if r.Shard.Leads() {
+			rest, err = step(ctx)
+		}
+		if err == nil {
+			backoff = r.Idle
+		} else {
+			rest, backoff = backoff, min(2*backoff, MaxBackoff)
+			if ctx.Err() == nil && r.Shard.Leads() && time.Since(warned) >= WarningInterval {
+				warned = time.Now()
+				r.Log.Warn("a chore is waiting, and will be tried again", "chore", name, "error", err)
+			}
+		}
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

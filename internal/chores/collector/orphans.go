@@ -1,0 +1,258 @@
+package collector
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const (
+	// Objects are judged in batches, since each judgment reads through the tables that they belong to.
+	sweepPaths = 50_000
+	// A batch also ends at this many tables, each of which is visited on the shard's loop.
+	sweepTables = 2048
+
+	// A holder may upload after it has lost its lease, so a suspect table is visited more than once.
+	suspectVisits = 4
+	revisitRest   = 15 * time.Second
+	// A listing may have been slow only because the store was overloaded just then.
+	maxRevisitRest = time.Minute
+
+	// The rest between sweeps of the whole folder. It doubles with each one that finds the shard unchanged.
+	minSweepRest  = 30 * time.Second
+	maxQuietTwice = 7
+)
+
+// Seen is paths that were found in the store. It does no I/O.
+type Seen struct {
+	root   string
+	paths  []string
+	tables map[uint64]struct{}
+}
+
+// NewSeen returns an empty set, for a cluster with this root.
+func NewSeen(root string) *Seen { return &Seen{root: root, tables: map[uint64]struct{}{}} }
+
+// Add takes any path, and ignores one that Tamp cannot have named.
+func (s *Seen) Add(path string) {
+	if name, ok := catalog.ParsePath(s.root, path); ok {
+		s.add(path, name)
+	}
+}
+
+func (s *Seen) add(path string, name catalog.ObjectName) {
+	s.paths = append(s.paths, path)
+	s.tables[name.Table] = struct{}{}
+}
+
+// Sweep takes what is needed to judge the paths. The catalog must come from a linearizable read that
+// began after the last Add: an older one could miss a pause, or the end of a lease.
+func (s *Seen) Sweep(c *catalog.Catalog) *catalog.Sweep {
+	return c.Sweep(slices.Sorted(maps.Keys(s.tables)))
+}
+
+// Paths returns the paths to judge.
+func (s *Seen) Paths() []string { return s.paths }
+
+func (s *Seen) full() bool { return len(s.paths) >= sweepPaths || len(s.tables) >= sweepTables }
+
+// list adds a shard's objects under a prefix that follow a path, until s is full. It returns where to go on
+// from, or "" at the end. Another shard's table costs it one page at most.
+func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, after string) (string, error) {
+	for {
+		page, err := store.List(ctx, prefix, after)
+		if err != nil {
+			return "", err
+		}
+		for _, object := range page {
+			after = object.Path
+			if name, ok := catalog.ParsePath(s.root, after); ok && catalog.ShardOfTableID(name.Table) == shard {
+				s.add(after, name)
+			} else if ok {
+				after = path.Dir(after) + "/:" // Names start with a digit, and ':' follows '9'.
+			}
+		}
+		if len(page) < s3store.PageSize {
+			return "", nil
+		}
+		if s.full() {
+			return after, nil
+		}
+	}
+}
+
+func (c *collector) judge(ctx context.Context, seen *Seen) (sweep *catalog.Sweep, err error) {
+	err = c.shard.Read(ctx, func(cat *catalog.Catalog) { sweep = seen.Sweep(cat) })
+	return sweep, err
+}
+
+// deleteOrphans fails only if it could not judge. An orphan that the store keeps is met again by a later
+// sweep, and must not stop this one.
+func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) error {
+	if len(seen.paths) == 0 {
+		return nil
+	}
+	sweep, err := c.judge(ctx, seen)
+	if err != nil {
+		return err
+	}
+	orphans := sweep.Orphans(seen.paths)
+	undeleted, err := deleteAll(ctx, store, orphans)
+	for _, cause := range undeleted {
+		err = cause
+	}
+	if err != nil && ctx.Err() == nil {
+		c.log.Warn("some orphans could not be deleted, and are left for a later sweep", "error", err)
+	} else if err == nil && len(orphans) > 0 {
+		c.log.Info("deleted orphans", "objects", len(orphans))
+	}
+	return nil
+}
+
+// abortUploads ends the multipart uploads of closed tokens, whose parts no listing of objects shows.
+func (c *collector) abortUploads(ctx context.Context, store Store, root, folder string) error {
+	uploads, err := store.ListMultiparts(ctx, folder)
+	if err != nil || len(uploads) == 0 {
+		return err
+	}
+	seen := NewSeen(root)
+	for _, upload := range uploads {
+		seen.Add(upload.Path)
+	}
+	sweep, err := c.judge(ctx, seen)
+	if err != nil {
+		return err
+	}
+	for _, upload := range uploads {
+		if sweep.Closed(upload.Path) {
+			err = cmp.Or(err, store.AbortMultipart(ctx, upload))
+		}
+	}
+	return err
+}
+
+// suspects is the chore that sweeps tables in which a lease closed without committing. It only makes
+// orphans go sooner: the full sweep finds whatever it forgets.
+type suspects struct {
+	*collector
+	visits map[uint64]visit
+}
+
+type visit struct {
+	due    time.Time
+	left   int
+	folder string
+}
+
+func (s *suspects) step(ctx context.Context) (time.Duration, error) {
+	var root, folder string
+	start := time.Now()
+	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
+		root, folder = c.Settings().GetRoot(), c.Folder()
+		if c.Settings().GetStore().GetEndpoint() == "" {
+			return
+		}
+		for _, table := range c.TakeSuspects() {
+			s.visits[table] = visit{due: cmp.Or(s.visits[table].due, start), left: suspectVisits, folder: c.TableFolder(table)}
+		}
+	})
+	if store == nil {
+		return revisitRest, err
+	}
+	due := s.due(start)
+	if len(due) == 0 {
+		return 2 * idleRest, nil
+	}
+
+	seen := NewSeen(root)
+	for _, table := range due {
+		v, began := s.visits[table], time.Now()
+		for after, more := "", true; more; more = after != "" {
+			if after, err = seen.list(ctx, store, catalog.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
+				err = s.deleteOrphans(ctx, store, seen)
+				seen = NewSeen(root)
+			}
+			if err != nil {
+				// To the back of the line, in case the fault is this table's.
+				v.due = time.Now()
+				s.visits[table] = v
+				return 0, cmp.Or(s.deleteOrphans(ctx, store, seen), err)
+			}
+		}
+		v.due, v.left = time.Now().Add(min(max(revisitRest, restFactor*time.Since(began)), maxRevisitRest)), v.left-1
+		if s.visits[table] = v; v.left == 0 {
+			delete(s.visits, table)
+		}
+	}
+	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, root, folder))
+	return min(max(2*idleRest, time.Since(start)), maxRevisitRest), err
+}
+
+// due returns the tables to visit now, the longest due first.
+func (s *suspects) due(now time.Time) []uint64 {
+	var tables []uint64
+	for table, v := range s.visits {
+		if !v.due.After(now) {
+			tables = append(tables, table)
+		}
+	}
+	slices.SortFunc(tables, func(a, b uint64) int { return s.visits[a].due.Compare(s.visits[b].due) })
+	return tables[:min(len(tables), sweepTables)]
+}
+
+// fullSweep is the chore that lists every object of the current incarnation, a batch at a time.
+type fullSweep struct {
+	*collector
+	// Where the pass is, or "" between passes.
+	after string
+	// How long the latest pass has worked, and when it ended.
+	busy  time.Duration
+	ended time.Time
+	// Shard time when the latest pass began, and how many passes in a row began at that time.
+	timeMs int64
+	quiet  int
+}
+
+func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
+	var (
+		root, folder string
+		shard        uint32
+		timeMs       int64
+	)
+	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
+		root, folder, shard, timeMs = c.Settings().GetRoot(), c.Folder(), c.Shard(), c.TimeMs()
+	})
+	if store == nil {
+		return minSweepRest, err
+	}
+	if s.after == "" {
+		if timeMs != s.timeMs {
+			s.quiet = 0
+		}
+		if time.Since(s.ended) < max(minSweepRest<<s.quiet, restFactor*s.busy) {
+			return 2 * idleRest, nil
+		}
+		s.timeMs, s.busy = timeMs, 0
+	}
+
+	start, seen := time.Now(), NewSeen(root)
+	after, err := seen.list(ctx, store, shard, folder, s.after)
+	if err == nil {
+		err = s.deleteOrphans(ctx, store, seen)
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.busy += time.Since(start)
+	if s.after = after; after != "" {
+		return time.Since(start), nil
+	}
+	s.ended, s.quiet = time.Now(), min(s.quiet+1, maxQuietTwice)
+	return 2 * idleRest, s.abortUploads(ctx, store, root, folder)
+}

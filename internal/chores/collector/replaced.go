@@ -1,0 +1,104 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+)
+
+const (
+	// A round holds the shard's loop for a visit to each of its tables.
+	roundTables = 2048
+	// A few seconds of a store's work, which is also how long a pause takes to bite.
+	roundFiles = 8000
+	// Without a store, a round costs only its read and its log entry.
+	roundFilesWithoutStore = 64_000
+
+	heldRest = 10 * time.Second
+	// A pass over held files or over the store is followed by a rest this many times as long.
+	restFactor = 10
+)
+
+// replaced is a chore that deletes the files which merges and drops removed from tables.
+type replaced struct {
+	*collector
+	warned time.Time
+	// The pass over held removals: where it is, and how long it has worked.
+	cursor Cursor
+	busy   time.Duration
+}
+
+func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
+	began := time.Now()
+	var tables []*catalog.Garbage
+	store, err := r.inspect(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(1) })
+	if err != nil || len(tables) == 0 {
+		return idleRest, err
+	}
+	// Garbage that was once due stays due, but only a current view knows whether deleting was paused.
+	if err := r.shard.Read(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(roundTables) }); err != nil {
+		return 0, err
+	}
+	maxFiles := roundFiles
+	if store == nil {
+		maxFiles = roundFilesWithoutStore
+	}
+	round := DueRound(tables, maxFiles)
+	err = r.carryOut(ctx, store, round)
+	if len(tables) == roundTables || round.files >= maxFiles/2 {
+		return 0, err
+	}
+	// A rest on top of a long round would only make the next one larger.
+	return max(idleRest-time.Since(began), 0), err
+}
+
+func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
+	var tables []*catalog.Garbage
+	held := func(c *catalog.Catalog) { tables = c.HeldGarbage() }
+	store, err := r.inspect(ctx, held)
+	if err != nil || len(tables) == 0 {
+		return heldRest, err
+	}
+	if err := r.shard.Read(ctx, held); err != nil {
+		return 0, err
+	}
+	start := time.Now()
+	var round *Round
+	// The cursor moves even if the round fails, so that removals which always fail hide no others.
+	round, r.cursor = HeldRound(tables, r.cursor, roundFiles)
+	if err := r.carryOut(ctx, store, round); err != nil {
+		return 0, err
+	}
+	if r.busy += time.Since(start); r.cursor != (Cursor{}) {
+		return 0, nil
+	}
+	rest := max(heldRest, restFactor*r.busy)
+	r.busy = 0
+	return rest, nil
+}
+
+// carryOut takes a round through its steps. Without a store, every output counts as present.
+func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
+	var undeleted map[string]error
+	if store != nil {
+		unsound, err := checkOutputs(ctx, store, round.Outputs())
+		if err != nil {
+			return err
+		}
+		if undeleted, err = deleteAll(ctx, store, round.Deletable(unsound)); err != nil {
+			return err
+		}
+	}
+	reports := round.Reports(undeleted)
+	if files, example := round.kept(); files > 0 && ctx.Err() == nil && time.Since(r.warned) >= chores.WarningInterval {
+		r.warned = time.Now()
+		r.log.Warn("holding replaced files; they will be deleted once the cause is put right",
+			"files", files, "table", example.table.Name(), "cause", example.kept)
+	}
+	if len(reports) == 0 {
+		return nil
+	}
+	return r.shard.Log(ctx, reports)
+}

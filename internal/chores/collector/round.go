@@ -1,0 +1,137 @@
+package collector
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Round decides the fate of some replaced files. It does no I/O. Its user checks Outputs in the store,
+// deletes what Deletable then returns, and logs what Reports then returns. Any time may pass between the
+// steps, and a round may be abandoned after any of them.
+type Round struct {
+	// Each table's removals are adjacent, and in order.
+	removals []removal
+	files    int
+	// It retries held removals.
+	retry bool
+}
+
+type removal struct {
+	catalog.Removal
+	table *catalog.Garbage
+	// Why its files must stay, if they must.
+	kept error
+}
+
+// DueRound takes about maxFiles files from the result of Catalog.DueGarbage. Every table gets a share,
+// so one that the store refuses to delete from cannot stop the others.
+func DueRound(tables []*catalog.Garbage, maxFiles int) *Round {
+	r := &Round{}
+	// The longest due come last, and so get what the others leave.
+	for i, table := range slices.Backward(tables) {
+		limit := r.files + (maxFiles-r.files)/(i+1)
+		for due := range table.Due {
+			if r.add(table, due); r.files >= limit {
+				break
+			}
+		}
+	}
+	return r
+}
+
+// A Cursor is a place among a shard's held removals. The zero Cursor is before the first.
+type Cursor struct{ table, number uint64 }
+
+// HeldRound takes about maxFiles files after a cursor from the result of Catalog.HeldGarbage.
+// It returns the zero Cursor once it has reached the end.
+func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, Cursor) {
+	r := &Round{retry: true}
+	for _, table := range tables {
+		if table.Table() < after.table {
+			continue
+		}
+		for held := range table.Held {
+			if table.Table() == after.table && held.Number <= after.number {
+				continue
+			}
+			if r.add(table, held); r.files >= maxFiles {
+				return r, Cursor{table.Table(), held.Number}
+			}
+		}
+	}
+	return r, Cursor{}
+}
+
+func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
+	r.removals = append(r.removals, removal{Removal: rm, table: table})
+	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
+}
+
+// Outputs returns the live files that must be in the store, at their sizes, before their inputs go.
+func (r *Round) Outputs() []*tampv1.File {
+	var outputs []*tampv1.File
+	for i := range r.removals {
+		outputs = append(outputs, r.removals[i].Outputs...)
+	}
+	return outputs
+}
+
+// Deletable returns the paths to delete, given the outputs that were not found sound, by path.
+func (r *Round) Deletable(unsound map[string]error) []string {
+	paths := make([]string, 0, r.files)
+	for i := range r.removals {
+		rm := &r.removals[i]
+		for _, output := range rm.Outputs {
+			if err := unsound[output.Path]; err != nil {
+				rm.kept = err
+			}
+		}
+		if rm.kept == nil {
+			paths = append(paths, rm.Paths...)
+		}
+	}
+	return paths
+}
+
+// Reports returns what to log, given the paths that could not be deleted. A removal that is not wholly
+// deleted is held, so that it is tried again without blocking those behind it.
+func (r *Round) Reports(undeleted map[string]error) []*wire.Collected {
+	var reports []*wire.Collected
+	for i := range r.removals {
+		rm := &r.removals[i]
+		for _, path := range rm.Paths {
+			if err := undeleted[path]; err != nil {
+				rm.kept = err
+			}
+		}
+		if r.retry && rm.kept != nil {
+			continue
+		}
+		if len(reports) == 0 || reports[len(reports)-1].Table != rm.table.Table() {
+			reports = append(reports, &wire.Collected{Table: rm.table.Table(), Incarnation: rm.table.Incarnation()})
+		}
+		report := reports[len(reports)-1]
+		if r.retry {
+			report.Freed = append(report.Freed, rm.Number)
+			continue
+		}
+		report.Through = rm.Number
+		if rm.kept != nil {
+			report.Hold = append(report.Hold, rm.Number)
+		}
+	}
+	return reports
+}
+
+// kept counts the files of the removals that stay, and gives one of those removals.
+func (r *Round) kept() (files int, example removal) {
+	for _, rm := range r.removals {
+		if rm.kept != nil {
+			files, example = files+len(rm.Paths), rm
+		}
+	}
+	return files, example
+}

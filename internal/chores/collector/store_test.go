@@ -1,0 +1,85 @@
+package collector
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func realStore(t testing.TB, objects int) (*s3store.Store, []string) {
+	store, err := s3store.Open(storetest.Start(t).Store, s3store.WithKeys(storetest.AccessKey, storetest.SecretKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(store.Close)
+	var puts errgroup.Group
+	puts.SetLimit(64)
+	paths := make([]string, objects)
+	for i := range paths {
+		paths[i] = fmt.Sprintf("tamp/000000a1/%d/%d-x", 64*(1+i/100), i+1)
+		puts.Go(func() error { return store.Put(t.Context(), paths[i], strings.NewReader("abc"), 3) })
+	}
+	if err := puts.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return store, paths
+}
+
+func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
+	store, paths := realStore(t, s3store.PageSize+1)
+	listed := func() []string {
+		seen := NewSeen("tamp")
+		if _, err := seen.list(t.Context(), store, 0, "tamp/000000a1/", ""); err != nil {
+			t.Fatal(err)
+		}
+		return seen.Paths()
+	}
+	if got := listed(); !slices.Equal(got, slices.Sorted(slices.Values(paths))) {
+		t.Fatalf("listed %d of %d objects", len(got), len(paths))
+	}
+
+	outputs := []*tampv1.File{{Path: paths[0], Bytes: 3}, {Path: paths[1], Bytes: 4}, {Path: "tamp/absent", Bytes: 3}}
+	unsound, err := checkOutputs(t.Context(), store, outputs)
+	if err != nil || len(unsound) != 2 || unsound[paths[0]] != nil {
+		t.Fatal(unsound, err)
+	}
+
+	// A second collector may have got to some of them first.
+	undeleted, err := deleteAll(t.Context(), store, append([]string{"tamp/absent"}, paths[1:]...))
+	if got := listed(); err != nil || len(undeleted) > 0 || !slices.Equal(got, paths[:1]) {
+		t.Fatal(got, undeleted, err)
+	}
+}
+
+func TestAListingSkipsTheTablesOfOtherShards(t *testing.T) {
+	b := &bucket{objects: map[string]int64{}}
+	for i := range 5 * s3store.PageSize {
+		b.objects[fmt.Sprintf("tamp/000000a1/65/%d-x", i+1)] = 1
+	}
+	own := []string{"tamp/000000a1/64/1-x", "tamp/000000a1/6528/1-x", "tamp/000000a1/704/1-x"}
+	for _, path := range own {
+		b.objects[path] = 1
+	}
+	seen := NewSeen("tamp")
+	if _, err := seen.list(t.Context(), b, 0, "tamp/000000a1/", ""); err != nil || !slices.Equal(seen.Paths(), own) || b.requests != 2 {
+		t.Fatalf("listed %v in %d requests (%v)", seen.Paths(), b.requests, err)
+	}
+}
+
+func BenchmarkDeleteFromARealStore(b *testing.B) {
+	store, paths := realStore(b, b.N)
+	b.ResetTimer()
+	for round := range slices.Chunk(paths, roundFiles) {
+		if undeleted, err := deleteAll(b.Context(), store, round); err != nil || len(undeleted) > 0 {
+			b.Fatal(undeleted, err)
+		}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "files/s")
+}

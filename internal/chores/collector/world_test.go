@@ -1,0 +1,292 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const deleteDelay = 5 * time.Second
+
+var errDown = errors.New("the store is down")
+
+// bucket is a Store in memory. Requests take virtual time.
+type bucket struct {
+	mu       sync.Mutex
+	objects  map[string]int64
+	uploads  []s3store.Multipart
+	requests int
+	down     bool
+	// Paths with this prefix cannot be deleted.
+	locked string
+	// Runs before each request of that kind, without the lock.
+	beforeDelete, afterList func()
+}
+
+func (b *bucket) with(f func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f()
+}
+
+func (b *bucket) request(f func()) (err error) {
+	time.Sleep(5 * time.Millisecond)
+	b.with(func() {
+		if b.requests++; b.down {
+			err = errDown
+		} else {
+			f()
+		}
+	})
+	return err
+}
+
+func (b *bucket) hook(f *func()) {
+	var run func()
+	b.with(func() { run, *f = *f, nil })
+	if run != nil {
+		run()
+	}
+}
+
+func (b *bucket) Stat(_ context.Context, path string) (size int64, err error) {
+	found := false
+	if err = b.request(func() { size, found = b.objects[path] }); err == nil && !found {
+		err = fs.ErrNotExist
+	}
+	return size, err
+}
+
+func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, err error) {
+	defer b.hook(&b.afterList)
+	err = b.request(func() {
+		for _, path := range slices.Sorted(maps.Keys(b.objects)) {
+			if strings.HasPrefix(path, prefix) && path > after && len(page) < s3store.PageSize {
+				page = append(page, s3store.Entry{Path: path})
+			}
+		}
+	})
+	return page, err
+}
+
+func (b *bucket) Delete(_ context.Context, paths []string) map[string]error {
+	b.hook(&b.beforeDelete)
+	failed := map[string]error{}
+	for _, path := range paths {
+		failed[path] = errDown
+	}
+	_ = b.request(func() {
+		for _, path := range paths {
+			if b.locked == "" || !strings.HasPrefix(path, b.locked) {
+				delete(b.objects, path)
+				delete(failed, path)
+			}
+		}
+	})
+	return failed
+}
+
+func (b *bucket) ListMultiparts(context.Context, string) (uploads []s3store.Multipart, err error) {
+	err = b.request(func() { uploads = slices.Clone(b.uploads) })
+	return uploads, err
+}
+
+func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) error {
+	return b.request(func() {
+		b.uploads = slices.DeleteFunc(b.uploads, func(u s3store.Multipart) bool { return u == upload })
+	})
+}
+
+func (b *bucket) Close() {}
+
+// world is a real catalog, a bucket and the collectors of two replicas, on virtual time.
+type world struct {
+	*testing.T
+	*bucket
+	start time.Time
+
+	loop    sync.Mutex
+	catalog *catalog.Catalog
+	leader  int
+	claims  uint64
+}
+
+// inWorld runs a test in a bubble, with a table named "t".
+func inWorld(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, &bucket{objects: map[string]int64{}}, 0xa1, "http://store.invalid")
+		test(w)
+	})
+}
+
+func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *world {
+	settings := &tampv1.Settings{DeleteDelayMs: uint64(deleteDelay.Milliseconds()), Store: &tampv1.Store{Endpoint: endpoint}}
+	w := &world{T: t, bucket: b, start: time.Now(), catalog: catalog.New(0, incarnation, settings)}
+	var collectors sync.WaitGroup
+	for id := range 2 {
+		collectors.Go(func() {
+			Run(t.Context(), replica{w, id}, func(*tampv1.Store) (Store, error) { return b, nil }, slog.New(slog.DiscardHandler))
+		})
+	}
+	t.Cleanup(collectors.Wait)
+	w.create("t")
+	return w
+}
+
+type replica struct {
+	*world
+	id int
+}
+
+func (r replica) Leads() (leads bool) {
+	r.look(func(*catalog.Catalog) { leads = r.leader == r.id })
+	return leads
+}
+
+func (r replica) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
+	r.look(f)
+	return nil
+}
+
+func (r replica) Read(ctx context.Context, f func(*catalog.Catalog)) error { return r.Inspect(ctx, f) }
+
+func (r replica) Log(_ context.Context, reports []*wire.Collected) error {
+	for _, report := range reports {
+		r.apply(&wire.Command{Op: &wire.Command_Collected{Collected: report}})
+	}
+	return nil
+}
+
+// look first moves shard time on if anything waits for it, as a leader's ticks do.
+func (w *world) look(f func(*catalog.Catalog)) {
+	w.loop.Lock()
+	defer w.loop.Unlock()
+	if w.catalog.HasDeadline() {
+		w.catalog.Apply(&wire.Entry{TimeMs: time.Since(w.start).Milliseconds()})
+	}
+	f(w.catalog)
+}
+
+func (w *world) apply(cmd *wire.Command) (outcome *wire.Outcome) {
+	w.look(func(c *catalog.Catalog) {
+		outcome = c.Apply(&wire.Entry{TimeMs: time.Since(w.start).Milliseconds(), Commands: []*wire.Command{cmd}})[0]
+	})
+	if outcome.Refusal != nil || outcome.Verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
+		w.Errorf("%v: %v %v", cmd, outcome.Refusal, outcome.Verdict)
+	}
+	return outcome
+}
+
+func (w *world) create(table string) {
+	spec := &tampv1.TableSpec{Name: table, Format: "f"}
+	w.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+}
+
+func (w *world) info(table string) (info *tampv1.Table) {
+	w.look(func(c *catalog.Catalog) { info = c.Table(table).Info() })
+	return info
+}
+
+func (w *world) pauseDeleting(paused bool) {
+	w.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", DeletingPaused: &paused}}})
+}
+
+// held is an open lease.
+type held struct {
+	token  *tampv1.Token
+	prefix string
+}
+
+func heldOf(o *wire.Outcome) held {
+	return held{o.Lease.Token, catalog.Prefix(o.Root, o.TableId, o.Lease.Token)}
+}
+
+func (w *world) beginIngest(table string) held {
+	return heldOf(w.apply(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}))
+}
+
+// grant leases a job of all the table's runs.
+func (w *world) grant(table string) held {
+	w.claims++
+	grant := &wire.Grant{Session: 1, Call: w.claims}
+	w.look(func(c *catalog.Catalog) {
+		grant.Table = c.Table(table).ID()
+		for run := range c.Table(table).Runs {
+			grant.Positions = append(grant.Positions, run.Position)
+		}
+	})
+	return heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))
+}
+
+func (w *world) release(l held) {
+	w.apply(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: l.token}}})
+}
+
+func (w *world) put(path string) string {
+	w.with(func() { w.objects[path] = 100 })
+	return path
+}
+
+// commit makes each path a run of so many rows.
+func (w *world) commit(l held, rows uint64, paths ...string) {
+	req := &tampv1.CommitRequest{Token: l.token}
+	for _, path := range paths {
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows}}})
+	}
+	w.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+}
+
+func (w *world) ingest(table string, files int) (paths []string) {
+	l := w.beginIngest(table)
+	for i := range files {
+		paths = append(paths, w.put(fmt.Sprint(l.prefix, i)))
+	}
+	w.commit(l, 1, paths...)
+	return paths
+}
+
+// merge replaces all the table's files by one.
+func (w *world) merge(table string) (output string) {
+	l := w.grant(table)
+	output = w.put(l.prefix + "out")
+	w.commit(l, w.info(table).Rows, output)
+	return output
+}
+
+// wantObjects checks that the bucket holds exactly these.
+func (w *world) wantObjects(want ...string) {
+	w.Helper()
+	var got []string
+	w.with(func() { got = slices.Sorted(maps.Keys(w.objects)) })
+	if want = slices.Sorted(slices.Values(want)); !slices.Equal(got, want) {
+		w.Fatalf("after %v the store holds %d objects, want %d:\n got %v\nwant %v", time.Since(w.start), len(got), len(want), got[:min(20, len(got))], want[:min(20, len(want))])
+	}
+}
+
+func (w *world) wantGarbage(table string, files, heldFiles uint64) {
+	w.Helper()
+	if info := w.info(table); info.GarbageFiles != files || info.HeldFiles != heldFiles {
+		w.Fatalf("%s has %d garbage files, %d held; want %d, %d held", table, info.GarbageFiles, info.HeldFiles, files, heldFiles)
+	}
+}
+
+func (w *world) requestsIn(d time.Duration) (n int) {
+	w.with(func() { w.requests = 0 })
+	time.Sleep(d)
+	w.with(func() { n = w.requests })
+	return n
+}

@@ -1,0 +1,127 @@
+// Package retention moves tables' cutoffs on as the wall clock moves. It is the only part of Tamp that
+// lets a wall clock remove data, so it trusts the clock only close to the last cutoff that was logged.
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	minLeapSeconds = 600
+	maxStepSeconds = 3600
+
+	// A pass lets the shard's loop go on after looking at this many tables.
+	tablesPerVisit = 2048
+	// Passes are this far apart, and further in a shard where many tables have a retention.
+	restPerVisit    = 500 * time.Millisecond
+	parallelAlters  = 256
+	warningInterval = 10 * time.Minute
+)
+
+// Cutoff returns where a retention's cutoff belongs at a time.
+func Cutoff(seconds uint64, now time.Time) int64 { return now.Unix() - int64(seconds) }
+
+// maxLeap is the most that a cutoff moves at once, and so the most that one jump of a clock drops early.
+func maxLeap(r *tampv1.Retention) int64 { return max(minLeapSeconds, int64(r.GetSeconds()/10)) }
+
+// Stalled reports whether a cutoff is so far behind a clock that it waits for an operator.
+// Nothing else can tell a clock that has jumped from a long outage.
+func Stalled(r *tampv1.Retention, now time.Time) bool {
+	return r != nil && r.GetCutoff() < Cutoff(r.GetSeconds(), now)-maxLeap(r)
+}
+
+// CheckCutoff refuses a caller's cutoff that this clock does not agree with.
+func CheckCutoff(r *tampv1.Retention, now time.Time) error {
+	want := Cutoff(r.GetSeconds(), now)
+	if r.GetSeconds() != 0 && (Stalled(r, now) || r.GetCutoff() > want+minLeapSeconds) {
+		return fmt.Errorf("the cutoff is %d, but by this node's clock (%s) it would be %d: give the time now less the retention, and check both clocks",
+			r.GetCutoff(), now.UTC().Format(time.RFC3339), want)
+	}
+	return nil
+}
+
+// next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.
+func next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
+	cutoff, step := Cutoff(r.GetSeconds(), now), min(max(1, int64(r.GetSeconds()/100)), maxStepSeconds)
+	if Stalled(r, now) || r.GetCutoff() > cutoff-step {
+		return nil
+	}
+	return &tampv1.Retention{Seconds: r.GetSeconds(), Cutoff: cutoff}
+}
+
+// A Shard is one node's replica of a shard.
+type Shard interface {
+	Leads() bool
+	// Inspect shows the catalog, which may be behind, on the shard's loop.
+	Inspect(context.Context, func(*catalog.Catalog)) error
+	Alter(context.Context, *tampv1.AlterTableRequest) error
+	// SetStalled publishes how many tables' cutoffs wait for an operator.
+	SetStalled(tables uint64)
+}
+
+// Run moves a shard's cutoffs whenever this node leads it, until ctx ends.
+func Run(ctx context.Context, shard Shard, log *slog.Logger) {
+	var warned time.Time
+	for rest := restPerVisit; ; {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return
+		}
+		if !shard.Leads() {
+			shard.SetStalled(0)
+			continue
+		}
+		visits, err := pass(ctx, shard, time.Now())
+		rest = time.Duration(visits) * restPerVisit
+		if err != nil && ctx.Err() == nil && time.Since(warned) >= warningInterval {
+			warned = time.Now()
+			log.Warn("retention is waiting", "cause", err)
+		}
+	}
+}
+
+// pass names the revision in each request, so one made from an old view, or delayed, is refused.
+func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err error) {
+	var after, stalledTables uint64
+	var example string
+	var alters errgroup.Group
+	alters.SetLimit(parallelAlters)
+	for more := true; more && err == nil; visits++ {
+		var requests []*tampv1.AlterTableRequest
+		err = shard.Inspect(ctx, func(c *catalog.Catalog) {
+			seen := 0
+			more = false
+			for t := range c.RetainingAfter(after) {
+				if more = seen == tablesPerVisit; more {
+					break
+				}
+				seen, after = seen+1, t.ID()
+				if r := next(t.Retention(), now); r != nil {
+					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: t.ID(), Revision: t.Info().GetRevision(), Retention: r})
+				} else if Stalled(t.Retention(), now) {
+					stalledTables, example = stalledTables+1, t.Spec().GetName()
+				}
+			}
+		})
+		for _, request := range requests {
+			alters.Go(func() error { return shard.Alter(ctx, request) })
+		}
+	}
+	if err == nil {
+		shard.SetStalled(stalledTables)
+	}
+	if stalledTables > 0 {
+		err = errors.Join(err, fmt.Errorf(`this node's clock is far ahead of the cutoff of table %q, so nothing more expires; if the clock is right, repeat "tamp table retain"`, example))
+	}
+	return visits, errors.Join(err, alters.Wait())
+}

@@ -1,0 +1,252 @@
+// Package manifest reads and writes the JSON Lines form of tables and their runs, which docs/adopting.md describes.
+package manifest
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	version = 1
+	// Well above the JSON of the largest run that a table takes.
+	maxLineBytes = 32 << 20
+	chunkBytes   = 1 << 20
+)
+
+// A Table is all that a manifest says of one table.
+type Table struct {
+	Name string
+	// Each is nil if the manifest has none.
+	Spec      *tampv1.TableSpec
+	Retention *tampv1.Retention
+	Sequences []*tampv1.Sequence
+	// The first that names the table.
+	Line int
+	// In the manifest's order.
+	Runs []Run
+}
+
+// A Run is kept encoded, to save memory.
+type Run struct {
+	Line, Files int
+	encoded     []byte
+}
+
+// Size returns the run's bytes in a request.
+func (r Run) Size() int { return len(r.encoded) }
+
+// Decode returns the run.
+func (r Run) Decode() *tampv1.Run {
+	run := &tampv1.Run{}
+	if err := run.UnmarshalVT(r.encoded); err != nil {
+		panic(fmt.Sprintf("the run of line %d does not decode: %v", r.Line, err))
+	}
+	return run
+}
+
+type reader struct {
+	root   string
+	number int
+	// The line of a begin that has no end yet, or 0.
+	begun  int
+	tables []*Table
+	byName map[string]*Table
+	// The line of each path, by the hash that the cluster also uses.
+	paths map[uint64]int
+}
+
+// Read reads a whole manifest, and checks all that it can without a cluster, whose root it is given.
+// An error names the line.
+func Read(from io.Reader, root string) ([]*Table, error) {
+	r := &reader{root: root, byName: map[string]*Table{}, paths: map[uint64]int{}}
+	lines := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
+	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+	var chunk []parsed
+	for size, more := 0, true; more; {
+		if more = lines.Scan(); more {
+			chunk, size = append(chunk, parsed{text: bytes.Clone(lines.Bytes())}), size+len(lines.Bytes())+1
+		}
+		if !more || size >= chunkBytes {
+			if err := r.addAll(chunk); err != nil {
+				return nil, err
+			}
+			chunk, size = chunk[:0], 0
+		}
+	}
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, fmt.Errorf("line %d is over %d bytes long: give one run a line", r.number+1, maxLineBytes)
+	case err != nil:
+		return nil, fmt.Errorf("line %d: %w", r.number+1, err)
+	case r.begun != 0:
+		return nil, r.cutShort()
+	}
+	return r.tables, nil
+}
+
+func (r *reader) cutShort() error {
+	return fmt.Errorf(`the manifest that begins on line %d has no {"end":true}, so it was cut short: export it again`, r.begun)
+}
+
+// A parsed is a line. One that is blank has neither a Line nor an error.
+type parsed struct {
+	text []byte
+	line *Line
+	err  error
+}
+
+// addAll parses on every core, since that is most of an import's time.
+func (r *reader) addAll(chunk []parsed) error {
+	var parsers sync.WaitGroup
+	for share := range slices.Chunk(chunk, len(chunk)/runtime.GOMAXPROCS(0)+1) {
+		parsers.Go(func() {
+			for i := range share {
+				if p := &share[i]; len(bytes.TrimSpace(p.text)) > 0 {
+					p.line = &Line{}
+					p.err = explain(protojson.Unmarshal(p.text, p.line))
+				}
+			}
+		})
+	}
+	parsers.Wait()
+	for _, p := range chunk {
+		if r.number++; p.line != nil && p.err == nil {
+			p.err = r.add(p.line)
+		}
+		if p.err != nil {
+			return fmt.Errorf("line %d: %w", r.number, p.err)
+		}
+	}
+	return nil
+}
+
+func (r *reader) add(line *Line) error {
+	kinds := 0
+	isState := line.GetSequence() != nil || line.GetRetention() != nil
+	isRun := line.GetTable() != "" && !isState || len(line.GetFiles()) > 0 || line.GetPartition() != "" || line.GetWindow() != 0
+	for _, is := range [...]bool{isRun, isState, line.GetSpec() != nil, line.GetBegin() != 0, line.GetEnd()} {
+		if is {
+			kinds++
+		}
+	}
+	switch {
+	case kinds != 1:
+		return errors.New(`a line is either a run, {"table":…,"files":[…]}, or a table's spec, {"spec":{…}}`)
+	case isRun:
+		return r.addRun(line)
+	case isState:
+		return r.addState(line)
+	case line.GetSpec() != nil:
+		return r.addSpec(line.GetSpec())
+	case line.GetEnd():
+		r.begun = 0
+	case line.GetBegin() != version:
+		return fmt.Errorf("the manifest has version %d, and this release reads %d: upgrade tamp", line.GetBegin(), version)
+	case r.begun != 0:
+		return r.cutShort()
+	default:
+		r.begun = r.number
+	}
+	return nil
+}
+
+// The parser sees one line at a time, so its own line number would mislead.
+var parserPosition = regexp.MustCompile(`^proto:[\s\pZ]*(syntax error )?(\(line \d+:\d+\): )?`)
+
+func explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	cause := parserPosition.ReplaceAllString(err.Error(), "")
+	switch lower := strings.ToLower(cause); {
+	case strings.Contains(lower, "unknown field") && strings.Contains(lower, "key"):
+		return fmt.Errorf("%s: say how a key is spelled, with min_key_text and max_key_text, or min_key_base64 and max_key_base64", cause)
+	case strings.Contains(lower, "field"):
+		return errors.New(cause)
+	}
+	return fmt.Errorf("%s: a manifest is UTF-8, with one whole JSON object on each line", cause)
+}
+
+func (r *reader) table(name string) (*Table, error) {
+	t := r.byName[name]
+	if t == nil {
+		if err := catalog.CheckTableName(name); err != nil {
+			return nil, err
+		}
+		t = &Table{Name: name, Line: r.number}
+		r.byName[name], r.tables = t, append(r.tables, t)
+	}
+	return t, nil
+}
+
+func (r *reader) addSpec(spec *tampv1.TableSpec) error {
+	if err := catalog.Check(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
+		return err
+	}
+	t, err := r.table(spec.GetName())
+	if err != nil {
+		return err
+	}
+	if t.Spec != nil && !proto.Equal(t.Spec, spec) {
+		return fmt.Errorf("table %q already has another spec", t.Name)
+	}
+	t.Spec = spec
+	return nil
+}
+
+func (r *reader) addState(line *Line) error {
+	t, err := r.table(line.GetTable())
+	if err != nil {
+		return err
+	}
+	t.Retention = cmp.Or(line.GetRetention(), t.Retention)
+	if s := line.GetSequence(); s != nil {
+		t.Sequences = append(t.Sequences, s)
+		return catalog.CheckSequence(s)
+	}
+	return nil
+}
+
+func (r *reader) addRun(line *Line) error {
+	t, err := r.table(line.GetTable())
+	if err != nil {
+		return err
+	}
+	run := &tampv1.Run{Partition: line.GetPartition(), Window: line.GetWindow()}
+	for _, o := range line.GetFiles() {
+		if o.GetMin() == nil || o.GetMax() == nil {
+			return fmt.Errorf("%q lacks its key range: give min_key_text and max_key_text, or min_key_base64 and max_key_base64", o.GetPath())
+		}
+		hash := xxhash.Sum64String(o.GetPath())
+		if first, ok := r.paths[hash]; ok {
+			return fmt.Errorf("%q is also on line %d, and a path is imported only once", o.GetPath(), first)
+		}
+		r.paths[hash] = r.number
+		run.Files = append(run.Files, &tampv1.File{
+			Path: o.GetPath(), Bytes: o.GetBytes(), Rows: o.GetRows(), Digest: o.Digest, Blob: o.GetBlobBase64(),
+			MinKey: append(o.GetMinKeyBase64(), o.GetMinKeyText()...), MaxKey: append(o.GetMaxKeyBase64(), o.GetMaxKeyText()...),
+		})
+	}
+	encoded, err := run.MarshalVT()
+	t.Runs = append(t.Runs, Run{Line: r.number, Files: len(run.GetFiles()), encoded: encoded})
+	return cmp.Or(catalog.CheckImportedRun(run), catalog.CheckOutsideRoot(r.root, run), err)
+}

@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Admission holds back new leases, never results. Since a result needs a lease, that bounds them too.
+const (
+	// The log's backlog is measured in entries' worth, so that the limits suit any disk. Ingests stop
+	// first, because jobs are what shrinks the tables.
+	maxEntriesForIngest = 8
+	maxEntriesForGrant  = 16
+	maxOpenLeases       = 500_000
+	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
+	maxGarbageFiles = 250_000_000
+
+	retryAfterMs = 200
+)
+
+// Throttle says why no job may start, or "". The backlog is the log's, in entries.
+func (d *Dispatcher) Throttle(backlog int) string {
+	if garbage := d.catalog.GarbageFiles(); garbage >= maxGarbageFiles {
+		return fmt.Sprintf("%d replaced files wait to be deleted", garbage)
+	}
+	return d.busy(backlog >= maxEntriesForGrant)
+}
+
+func (d *Dispatcher) busy(logBehind bool) string {
+	if logBehind {
+		return "the log is behind"
+	}
+	if d.catalog.OpenLeases() >= maxOpenLeases {
+		return fmt.Sprintf("%d leases are open, which is the limit", maxOpenLeases)
+	}
+	return ""
+}
+
+// ThrottleIngests says why no table may have an ingest lease, or "".
+func (d *Dispatcher) ThrottleIngests(backlog int) string {
+	if reason := d.Throttle(backlog); reason != "" {
+		return reason
+	}
+	return d.busy(backlog >= maxEntriesForIngest)
+}
+
+// Admit returns the refusal of a command that asks for a lease that it cannot have now, or nil.
+func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
+	var reason string
+	switch op := cmd.GetOp().(type) {
+	case *wire.Command_Pin:
+		reason = d.busy(backlog >= maxEntriesForGrant)
+	case *wire.Command_BeginIngest:
+		reason = d.ThrottleIngests(backlog)
+		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil && pressed(t) {
+			reason = fmt.Sprintf("table %q has %d runs waiting to be merged, above its limit of %d: add workers",
+				t.Spec().GetName(), t.Backlog(), t.Spec().GetPolicy().GetMaxBacklogRuns())
+		}
+	}
+	if reason == "" {
+		return nil
+	}
+	refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s", reason)
+	refusal.Refusal.RetryAfterMs = retryAfterMs
+	return refusal
+}

@@ -1,0 +1,72 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// BenchmarkJob times the leader's serial work for one job of 8 inputs: plan, grant, settle and commit,
+// 300 to an entry, over 4,000 skewed tables. Run it with -benchtime 600000x, so that the state is far
+// larger than the processor's caches.
+func BenchmarkJob(b *testing.B) {
+	const tables, fanIn, perEntry = 4000, 8, 300
+	names := make([]string, tables)
+	for i := range names {
+		names[i] = fmt.Sprint("table-", i)
+	}
+	r := newRig(b, &tampv1.Policy{FanIn: fanIn, MaxBacklogRuns: 1 << 40}, names...)
+	key := slices.Repeat([]byte("k"), 16)
+	result := func(lease *wire.Outcome, window int64, runs int, rows uint64) *wire.Command {
+		req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
+		for i := range runs {
+			f := &tampv1.File{
+				Path:  catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i),
+				Bytes: rows << 10, Rows: rows, MinKey: key, MaxKey: key, Digest: &rows,
+			}
+			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
+		}
+		return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
+	}
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, tables-1)
+	for i := range b.N {
+		r.apply(result(r.apply(beginIngest(names[zipf.Uint64()])), int64(i), fanIn, 1000))
+	}
+	b.ResetTimer()
+	var serial time.Duration
+	var running [2][]*wire.Command
+	claim := &wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}
+	for turn := 0; r.catalog.OpenLeases() > 0 || turn == 0; turn++ {
+		start := time.Now()
+		entry := &wire.Entry{Commands: running[turn%2]}
+		for range perEntry {
+			claim.Call++
+			if g := r.Plan(claim, perEntry); g != nil {
+				entry.Commands = append(entry.Commands, &wire.Command{Op: &wire.Command_Grant{Grant: g}})
+			}
+		}
+		outcomes := r.catalog.Apply(entry)
+		for _, cmd := range entry.GetCommands() {
+			if g := cmd.GetGrant(); g != nil {
+				r.Settle(g)
+			}
+		}
+		serial += time.Since(start)
+		running[turn%2] = nil
+		for _, o := range outcomes {
+			if o.GetLease() != nil {
+				running[turn%2] = append(running[turn%2], result(o, 0, 1, fanIn*1000))
+			} else if o.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+				b.Fatal(o)
+			}
+		}
+	}
+	// Stopping the benchmark's own timer would stop the world, and cost this goroutine its caches.
+	b.ReportMetric(float64(serial)/float64(b.N), "ns/op")
+}

@@ -1,0 +1,340 @@
+package dispatch
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A rig is a leader without a log. Rows and bytes are the same number in its files.
+type rig struct {
+	testing.TB
+	*Dispatcher
+	calls     uint64
+	rewritten uint64
+}
+
+func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
+	r := &rig{TB: t, Dispatcher: New(catalog.New(0, 1, nil))}
+	r.Lead()
+	for _, name := range tables {
+		spec := &tampv1.TableSpec{Name: name, Format: "f", Policy: policy}
+		r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	}
+	return r
+}
+
+func (r *rig) apply(cmd *wire.Command) *wire.Outcome {
+	o := r.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+	if o.GetRefusal() != nil || o.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
+		r.Fatalf("%v: %v", cmd, o)
+	}
+	for _, n := range r.TakeNarrows() {
+		r.apply(&wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
+	}
+	return o
+}
+
+func (r *rig) commit(lease *wire.Outcome, window int64, sizes ...uint64) {
+	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
+	for i, size := range sizes {
+		path := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i)
+		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size}}})
+	}
+	r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+}
+
+func beginIngest(table string) *wire.Command {
+	return &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}
+}
+
+func (r *rig) ingest(table string, window int64, sizes ...uint64) {
+	r.commit(r.apply(beginIngest(table)), window, sizes...)
+}
+
+func (r *rig) plan(worker string) *wire.Grant {
+	r.calls++
+	r.SetTime(r.now)
+	return r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker}}, 1)
+}
+
+func (r *rig) grant(g *wire.Grant) *wire.Outcome {
+	if g == nil {
+		return nil
+	}
+	defer r.Settle(g)
+	return r.apply(&wire.Command{Op: &wire.Command_Grant{Grant: g}})
+}
+
+func (r *rig) start() *wire.Outcome { return r.grant(r.plan("w")) }
+
+func inputs(job *wire.Outcome) []*tampv1.Run {
+	return catalog.Unpack(job.GetPackedInputs(), job.GetRoot(), job.GetTableId())
+}
+
+func (r *rig) merge(job *wire.Outcome) {
+	var size uint64
+	for _, run := range inputs(job) {
+		size += run.GetFiles()[0].GetBytes()
+	}
+	r.rewritten += size
+	r.commit(job, 0, size)
+}
+
+func (r *rig) drain() (jobs int) {
+	for job := r.start(); job != nil; job = r.start() {
+		r.merge(job)
+		jobs++
+	}
+	return jobs
+}
+
+func (r *rig) fail(job *wire.Outcome, cause tampv1.ReleaseCause, badPath string) {
+	req := &tampv1.ReleaseRequest{Token: job.GetLease().GetToken(), Cause: cause, BadPath: badPath}
+	r.apply(&wire.Command{Op: &wire.Command_Release{Release: req}})
+}
+
+func (r *rig) runs() uint64 { return r.catalog.Table("t").Info().GetRuns() }
+
+func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
+
+func TestOneCellRunsManyJobsAtOnceAndTiersThem(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(1000)...)
+	var grants []*wire.Grant
+	for g := r.plan("w"); g != nil; g = r.plan("w") {
+		grants = append(grants, g)
+	}
+	if len(grants) != 100 {
+		t.Fatalf("%d jobs were planned at once", len(grants))
+	}
+	for _, g := range grants {
+		r.merge(r.grant(g))
+	}
+	if jobs := r.drain(); jobs < 10 || r.runs() > 10 || r.rewritten > 3000 {
+		t.Fatalf("%d more jobs left %d runs and wrote %d bytes", jobs, r.runs(), r.rewritten)
+	}
+}
+
+func TestTablesTakeTurnsAndAHotOneGetsTheRest(t *testing.T) {
+	r := newRig(t, nil, "hot", "cold")
+	r.ingest("hot", 0, ones(1000)...)
+	r.ingest("cold", 0, ones(20)...)
+	var got []string
+	for range 6 {
+		got = append(got, r.start().GetLease().GetTable().GetName())
+	}
+	if want := []string{"hot", "cold", "hot", "cold", "hot", "hot"}; !slices.Equal(got, want) {
+		t.Fatal(got)
+	}
+}
+
+func TestAQuietCellMergesOnceItHasRested(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
+	r.ingest("t", 0, 500, 1)
+	early := r.drain()
+	r.SetTime(900 * time.Millisecond)
+	r.ingest("t", 0, 1)
+	early += r.drain()
+	r.SetTime(1800 * time.Millisecond)
+	early += r.drain()
+	r.SetTime(1900 * time.Millisecond)
+	if late := r.drain(); early != 0 || late != 1 || r.runs() != 1 {
+		t.Fatalf("%d jobs ran early and %d on time", early, late)
+	}
+}
+
+func TestBackPressureCountsOnlyWhatMergingReducesAndEndsByItself(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{MaxBacklogRuns: 4, FullRunBytes: 100}, "t")
+	r.ingest("t", 0, 100, 100, 100, 100, 100, 100, 1, 1, 1)
+	r.ingest("t", 1, 1, 1, 1)
+	if refusal := r.Admit(beginIngest("t"), 0); refusal != nil || r.drain() != 0 {
+		t.Fatalf("at the limit: %v", refusal)
+	}
+	r.ingest("t", 2, 1, 1)
+	if refusal := r.Admit(beginIngest("t"), 0); refusal.GetRefusal().GetRetryAfterMs() == 0 {
+		t.Fatalf("above the limit: %v", refusal)
+	}
+	if r.drain() == 0 || r.Admit(beginIngest("t"), 0) != nil {
+		t.Fatal("short stretches kept the writers waiting")
+	}
+}
+
+func TestALostGrantIsOfferedAgain(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	r.Settle(r.plan("w"))
+	r.fail(r.start(), tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
+	r.Settle(r.plan("w"))
+	if jobs := r.drain(); jobs != 1 {
+		t.Fatalf("%d jobs ran", jobs)
+	}
+}
+
+func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(11)...)
+	var bad string
+	for _, worker := range []string{"w1", "w2"} {
+		job := r.grant(r.plan(worker))
+		bad = inputs(job)[0].GetFiles()[0].GetPath()
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
+	}
+	jobs := r.drain()
+	statuses, _ := r.catalog.Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
+	left := slices.Collect(statuses)
+	if jobs != 1 || len(left) != 1 || left[0].GetBadPath() != bad || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
+		t.Fatalf("%d jobs ran, and left %v", jobs, left)
+	}
+	r.SetTime(quarantineRetry)
+	if job := r.start(); len(inputs(job)) != 1 {
+		t.Fatalf("the retry is %v", job)
+	}
+}
+
+func TestALoadedCatalogKeepsTheWorkBesideAQuarantinedRun(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", 0, 1, 1)
+	for _, worker := range []string{"w1", "w2"} {
+		job := r.grant(r.plan(worker))
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	r.ingest("t", 1, 1, 1)
+	r.Dispatcher = New(r.catalog)
+	r.Lead()
+	if jobs := r.drain(); jobs != 1 {
+		t.Fatalf("%d jobs ran in the sound cell", jobs)
+	}
+}
+
+func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	failures := 0
+	for ; r.now < time.Minute; r.SetTime(r.now + time.Second) {
+		for job := r.start(); job != nil; job = r.start() {
+			if slices.ContainsFunc(inputs(job), func(run *tampv1.Run) bool { return run.GetPosition() == 7 }) {
+				r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+				failures++
+			} else {
+				r.merge(job)
+			}
+		}
+	}
+	statuses, _ := r.catalog.Jobs(nil, nil, 10)
+	left := slices.Collect(statuses)
+	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs() != 4 {
+		t.Fatalf("%d failures left %d runs and %v", failures, r.runs(), left)
+	}
+}
+
+func TestAStoreOutageCostsNoAttemptsAndCausesNoStorm(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	tries := 0
+	for ; r.now < 10*time.Minute; r.SetTime(r.now + time.Second) {
+		for job := r.start(); job != nil; job = r.start() {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "")
+			tries++
+		}
+	}
+	r.SetTime(r.now + maxOutageBackoff)
+	if job := r.start(); tries > 80 || len(inputs(job)) != 10 {
+		t.Fatalf("after %d tries the job is %v", tries, job)
+	}
+}
+
+// Whatever the order of ingests, grants, losses and results, no chance to merge may be missed: a
+// dispatcher that reads the catalog afresh finds nothing that this one did not.
+func TestHintsMissNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, &tampv1.Policy{FanIn: 2 + random.Uint32N(9), FullRunBytes: 400, QuietMs: 1000}, "t")
+		var planned []*wire.Grant
+		var running []*wire.Outcome
+		for range 300 {
+			switch n := random.IntN(10); {
+			case n < 2:
+				sizes := ones(1 + random.IntN(30))
+				sizes[random.IntN(len(sizes))] = 1 << random.IntN(10)
+				r.ingest("t", random.Int64N(3), sizes...)
+			case n < 5:
+				if g := r.plan("w"); g != nil {
+					planned = append(planned, g)
+				}
+			case n < 7 && len(planned) > 0:
+				running, planned = append(running, r.grant(planned[0])), planned[1:]
+			case n == 7 && len(planned) > 0:
+				r.Settle(planned[0])
+				planned = planned[1:]
+			case len(running) > 0:
+				i := random.IntN(len(running))
+				r.merge(running[i])
+				running = slices.Delete(running, i, i+1)
+			}
+		}
+		for _, g := range planned {
+			running = append(running, r.grant(g))
+		}
+		for _, job := range running {
+			r.merge(job)
+		}
+		r.drain()
+		if offers, _ := New(r.catalog).Offers(); len(offers) > 0 {
+			t.Fatalf("seed %d: a job was missed", seed)
+		}
+		r.catalog.Observe(r.Dispatcher)
+		for range 20 {
+			r.SetTime(r.now + time.Second)
+			r.drain()
+		}
+		if backlog := r.catalog.Table("t").Backlog(); backlog > 0 || r.formats[0].chances != 0 {
+			t.Fatalf("seed %d: a backlog of %d and %d hints are left", seed, backlog, r.formats[0].chances)
+		}
+	}
+}
+
+func TestASkewedTrickleIsRewrittenOnlyLogarithmicallyOften(t *testing.T) {
+	for _, fanIn := range []uint32{2, 10} {
+		r := newRig(t, &tampv1.Policy{FanIn: fanIn}, "t")
+		random := rand.New(rand.NewPCG(1, 0))
+		var ingested, most uint64
+		for range 10_000 {
+			size := 1 + uint64(1000*math.Exp(random.NormFloat64()))
+			ingested += size
+			r.ingest("t", 0, size)
+			r.drain()
+			most = max(most, r.runs())
+		}
+		t.Logf("fan-in %d: %.1f rewrites, at most %d runs", fanIn, float64(r.rewritten)/float64(ingested), most)
+		// The logarithm of 10,000, to the base by which similar sizes grow, with room for the skew.
+		if limit := map[uint32]uint64{2: 28, 10: 8}[fanIn]; r.rewritten > limit*ingested || most > uint64(pressureRuns(int(fanIn))) {
+			t.Fail()
+		}
+	}
+}
+
+func TestAnOfferIsPromptUnlessAJobHasLatelyWaitedLong(t *testing.T) {
+	r := newRig(t, nil, "old", "new")
+	expect := func(at time.Duration, want bool) {
+		t.Helper()
+		r.SetTime(at)
+		if offers, _ := r.Offers(); len(offers) != 1 || offers[0].GetPrompt() != want {
+			t.Fatalf("at %v the offers are %v, want one with prompt %v", at, offers, want)
+		}
+	}
+	r.ingest("old", 0, ones(10)...)
+	expect(promptWait, true)
+	expect(promptWait+1, false)
+	r.start()
+	r.ingest("new", 0, ones(10)...)
+	expect(2*promptWait, false)
+	expect(2*promptWait+1, true)
+}

@@ -1,0 +1,81 @@
+package door
+
+import (
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// These functions translate between clients' messages and the door's. They use no state, so each
+// stream's own goroutines run them, and the door's loop does not.
+
+// A Call is a checked command and its shard. The door takes the command over.
+type Call struct {
+	ID      uint64
+	Shard   uint32
+	Command *wire.Command
+}
+
+// CallOf checks and routes a client's call.
+func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
+	cmd := &wire.Command{}
+	switch req := call.GetRequest().(type) {
+	case *tampv1.Call_Commit:
+		if err := catalog.CheckCommit(req.Commit); err != nil {
+			return Call{}, badRequest(err)
+		}
+		cmd.Op = &wire.Command_Result{Result: catalog.ResultOf(req.Commit)}
+		return Call{call.GetId(), shardOf(cmd, shards), cmd}, nil
+	case *tampv1.Call_Poll:
+		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: req.Poll}}
+	case *tampv1.Call_Renew:
+		cmd.Op = &wire.Command_Renew{Renew: req.Renew}
+	case *tampv1.Call_Release:
+		cmd.Op = &wire.Command_Release{Release: req.Release}
+	case *tampv1.Call_BeginIngest:
+		cmd.Op = &wire.Command_BeginIngest{BeginIngest: req.BeginIngest}
+	case *tampv1.Call_Pin:
+		cmd.Op = &wire.Command_Pin{Pin: req.Pin}
+	case *tampv1.Call_Decline:
+		cmd.Op = &wire.Command_Decline{Decline: req.Decline}
+	}
+	return Route(call.GetId(), cmd, shards)
+}
+
+// Route checks a command and finds its shard.
+func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) {
+	if err := catalog.Check(cmd); err != nil {
+		return Call{}, badRequest(err)
+	}
+	return Call{id, shardOf(cmd, shards), cmd}, nil
+}
+
+func badRequest(err error) *tampv1.Refusal {
+	return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: err.Error()}
+}
+
+// shardOf gives shard 0 to a command that names no token or table.
+func shardOf(cmd *wire.Command, shards uint32) uint32 {
+	if token := cmd.Token(); token != nil {
+		// Any shard can say of a token that is not its own that it was never issued.
+		return token.GetShard() % shards
+	}
+	if name := cmd.TableName(); name != "" {
+		return catalog.ShardOf(name, shards)
+	}
+	return catalog.ShardOfTableID(cmd.TableID()) % shards
+}
+
+// AnswerOf turns an outcome into the client's answer, and takes the outcome over.
+// A job's inputs are in it as bytes, which last until the encoder's next use, so the answer is fit only to be marshalled.
+func AnswerOf(outcome *wire.Outcome, inputs *catalog.InputEncoder) *tampv1.Answer {
+	lease := outcome.GetLease()
+	if lease != nil {
+		lease.TableId = outcome.GetTableId()
+		lease.Prefix = catalog.Prefix(outcome.GetRoot(), outcome.GetTableId(), lease.GetToken())
+		if job := lease.GetJob(); job != nil {
+			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId()))
+		}
+	}
+	return &tampv1.Answer{Id: outcome.GetId(), Lease: lease, Verdict: outcome.GetVerdict(), Refusal: outcome.GetRefusal()}
+}

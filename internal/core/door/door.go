@@ -1,0 +1,198 @@
+// Package door is the part of every node that clients talk to.
+//
+// It routes each call to its shard's leader and holds it until there is an outcome, resending
+// across losses and failovers. It parks polls, and claims a job for one when a shard offers work.
+// One goroutine calls every method: it delivers what has arrived, then calls Advance.
+package door
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/histogram"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// Timers are checked this often.
+const sweepEvery = 100 * time.Millisecond
+
+// Env is the outside world. No call blocks or calls back.
+type Env interface {
+	// Forward sends to a shard's replica on a member, which may be this member. It may be lost.
+	Forward(to uint64, f *wire.Forward)
+}
+
+// A Door serves one node's clients.
+type Door struct {
+	// Ballast counts as commands at the leaders. It lets a simulation crowd a door without the load.
+	Ballast int
+
+	member, boot uint64
+	env          Env
+	now          time.Duration
+	sweptAt      time.Duration
+	relief       relief
+	rest         time.Duration
+
+	links    []*link   // One for each shard.
+	nextLink int       // Shards take turns at free slots.
+	sessions int       // Open ones.
+	polling  list.List // The sessions that have polls, the most recently heard first.
+	waiting  int
+	answered []*Session
+	leaving  bool
+
+	workers     map[string]*worker
+	forgotAt    time.Duration
+	commitTimes histogram.Durations
+}
+
+// A Session is one client's stream of calls.
+type Session struct {
+	nonce, owner uint64
+	deliver      func(outcomes []*wire.Outcome, elsewhere bool)
+	heardAt      time.Duration
+	closed       bool
+	stuckUntil   time.Duration // One of its calls waits for a shard that is out of reach.
+
+	outcomes []*wire.Outcome
+	answered bool // It is in the door's answered list.
+
+	polls   []*waiter // With finished ones, until the next sweep.
+	idle    []*slots
+	polling *list.Element
+	// The shard whose turn it is at the session's slots.
+	link      *link
+	linkUntil time.Duration
+	worker    *worker // Of the latest poll.
+	// It leaves this many of the jobs on offer to others, until then.
+	spared     int
+	spareUntil time.Duration
+}
+
+// New returns a member's door. Its boot number must be random and not 0.
+func New(member, boot uint64, shards uint32, env Env) *Door {
+	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}}
+	for shard := range shards {
+		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}})
+	}
+	return d
+}
+
+// Open starts a session. Each of its calls gets exactly one outcome, through deliver, from Advance.
+func (d *Door) Open(now time.Duration, nonce, owner uint64, deliver func(outcomes []*wire.Outcome, elsewhere bool)) *Session {
+	d.sessions++
+	return &Session{nonce: nonce, owner: owner, deliver: deliver, heardAt: now}
+}
+
+// Close ends a session. Its commands may still be applied, and jobs granted to it later are released.
+func (d *Door) Close(s *Session) {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	d.sessions--
+	for _, o := range s.outcomes {
+		d.releaseGrant(s, o)
+	}
+	for _, w := range s.polls {
+		d.finish(w, nil)
+	}
+	d.stopPolling(s)
+}
+
+// Receive takes a session's calls. With none it is a ping, which gets an answer too.
+func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
+	if s.closed {
+		return
+	}
+	d.now, s.heardAt = now, now
+	d.hear(s)
+	if len(calls) == 0 {
+		d.flag(s)
+	}
+	for _, call := range calls {
+		call.Command.Owner = s.owner
+		switch {
+		case call.Command.GetClaim() != nil:
+			d.park(s, call)
+		case call.Command.GetDecline() != nil:
+			d.decline(s, call)
+		default:
+			if release := call.Command.GetRelease(); release != nil {
+				s.spareRetry(now, release.GetCause())
+			}
+			d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: now})
+		}
+	}
+	if s.polling != nil {
+		d.polling.MoveToFront(s.polling)
+	}
+}
+
+// Tick is called every replica.TickInterval.
+func (d *Door) Tick(now time.Duration) {
+	d.now = now
+	if now-d.sweptAt < sweepEvery {
+		return
+	}
+	d.sweptAt = now
+	d.expirePolls()
+	d.forgetWorkers()
+	d.seekRelief()
+	for _, l := range d.links {
+		d.sweep(l)
+	}
+}
+
+// Advance claims jobs for idle slots, and sends what is waiting in both directions.
+func (d *Door) Advance(now time.Duration) {
+	d.now = now
+	d.rest = d.chooseRest()
+	d.claim()
+	for _, l := range d.links {
+		d.flush(l)
+	}
+	elsewhere := len(d.answered) > 0 && !d.Serving(now)
+	for _, s := range d.answered {
+		if !s.closed {
+			s.deliver(s.outcomes, elsewhere || now < s.stuckUntil)
+		}
+		s.outcomes, s.answered = nil, false
+	}
+	d.answered = slices.Delete(d.answered, 0, len(d.answered))
+}
+
+// Leave sends every client elsewhere: those with polls now, and the others when they next speak.
+// The door goes on serving those that stay.
+func (d *Door) Leave() {
+	d.leaving = true
+	for e := d.polling.Front(); e != nil; e = e.Next() {
+		d.flag(e.Value.(*Session))
+	}
+}
+
+// Sessions returns the number of open sessions.
+func (d *Door) Sessions() int { return d.sessions }
+
+// Waiting returns the number of polls that have no answer yet.
+func (d *Door) Waiting() int { return d.waiting }
+
+func (d *Door) answer(s *Session, call uint64, outcome *wire.Outcome) {
+	if !s.closed {
+		outcome.Id = call
+		if s.outcomes == nil {
+			s.outcomes = make([]*wire.Outcome, 0, 16)
+		}
+		s.outcomes = append(s.outcomes, outcome)
+		d.flag(s)
+	}
+}
+
+func (d *Door) flag(s *Session) {
+	if !s.answered {
+		s.answered = true
+		d.answered = append(d.answered, s)
+	}
+}

@@ -1,0 +1,210 @@
+package door
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	defaultWait = 30 * time.Second
+	longestWait = 60 * time.Second
+	// Clients speak every 250 ms. A job given to a paused one would be stuck until its lease ends.
+	aliveFor = 600 * time.Millisecond
+	// Long enough for a failure to be logged, and for every door to hear of the retry.
+	spareFor = 200 * time.Millisecond
+)
+
+// A waiter is a parked poll: a list entry, with no thread and no timer.
+type waiter struct {
+	session  *Session
+	worker   *worker
+	call     uint64
+	command  *wire.Command
+	slots    *slots
+	deadline time.Duration
+	claim    *op // The claim that it waits for, if it is not idle.
+	freed    *op // The last claim that it stopped waiting for.
+	done     bool
+	granted  *tampv1.Token
+}
+
+// slots are a session's idle waiters for the same formats. Finished ones are skipped.
+type slots struct {
+	formats []string
+	waiters []*waiter
+}
+
+func (d *Door) park(s *Session, call Call) {
+	claim := call.Command.GetClaim()
+	claim.Session, claim.Call = s.nonce, call.ID
+	wait := defaultWait
+	if ms := claim.GetPoll().GetWaitMs(); ms > 0 {
+		wait = time.Duration(min(ms, uint64(longestWait.Milliseconds()))) * time.Millisecond
+	}
+	formats := claim.GetPoll().GetFormats()
+	i := slices.IndexFunc(s.idle, func(group *slots) bool { return slices.Equal(group.formats, formats) })
+	if i < 0 {
+		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats})
+	}
+	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
+	w.worker = d.workerOf(s, claim.GetPoll())
+	w.slots.waiters = append(w.slots.waiters, w)
+	s.polls = append(s.polls, w)
+	d.waiting++
+	if s.polling == nil {
+		s.polling = d.polling.PushFront(s)
+	}
+}
+
+func (d *Door) stopPolling(s *Session) {
+	if s.polling != nil {
+		d.polling.Remove(s.polling)
+	}
+	s.polling, s.polls, s.idle = nil, nil, nil
+}
+
+// finish ends a poll, with an outcome unless its session is closed.
+func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
+	if !w.done {
+		w.done, w.granted = true, outcome.GetLease().GetToken()
+		d.waiting--
+		w.worker.idle--
+		if w.granted != nil {
+			w.worker.jobs++
+		}
+		d.answer(w.session, w.call, outcome)
+	}
+}
+
+// spareRetry has a session that failed a job leave one on offer for a moment. It was heard last, so it would
+// otherwise get the retry too, though the fault may be its own, and it takes two workers to blame a file.
+func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
+	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT {
+		if now >= s.spareUntil {
+			s.spared, s.spareUntil = 0, now+spareFor
+		}
+		s.spared++
+	}
+}
+
+// claim asks for no more jobs than are on offer, for the slots most lately known to be alive.
+func (d *Door) claim() {
+	hasRoom := func(l *link) bool {
+		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return l.unclaimed(o) > 0 })
+	}
+	for e := d.polling.Front(); e != nil && slices.ContainsFunc(d.links, hasRoom); e = e.Next() {
+		s := e.Value.(*Session)
+		if d.now-s.heardAt > aliveFor {
+			return
+		}
+		for _, group := range s.idle {
+			d.claimFor(s, group)
+		}
+	}
+}
+
+func (d *Door) claimFor(s *Session, group *slots) {
+	for len(group.waiters) > 0 {
+		last := len(group.waiters) - 1
+		if w := group.waiters[last]; !w.done {
+			l, offer := d.linkWithWork(s, group.formats)
+			if l == nil {
+				return
+			}
+			l.claimFor(w, offer.GetFormat())
+		}
+		group.waiters = slices.Delete(group.waiters, last, last+1)
+	}
+}
+
+// claimFor takes up the waiter's earlier claim if this shard has yet to answer it. A second would get a second job.
+func (l *link) claimFor(w *waiter, format string) {
+	if o := w.freed; o != nil && !o.answered && l.find(o.id) == o {
+		w.claim = o
+		return
+	}
+	w.claim = &op{command: w.command, waiter: w, format: format}
+	l.claims[format]++
+	l.add(w.claim)
+}
+
+// free makes a claim's waiter idle again. The claim goes on until it has an outcome.
+func (d *Door) free(claim *op) {
+	if w := claim.waiter; w.claim == claim {
+		w.claim, w.freed = nil, claim
+		if !w.done {
+			w.slots.waiters = append(w.slots.waiters, w)
+		}
+	}
+}
+
+func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
+	if !claim.answered {
+		claim.answered = true
+		if l.claims[claim.format]--; l.claims[claim.format] == 0 {
+			delete(l.claims, claim.format)
+		}
+	}
+	if claim.sends <= 1 {
+		l.remove(claim)
+	}
+	w := claim.waiter
+	token := outcome.GetLease().GetToken()
+	switch {
+	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB:
+		d.free(claim)
+	case !w.done && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
+		d.finish(w, catalog.NoJob()) // It was declined through another door.
+	case !w.done:
+		d.finish(w, outcome)
+	case token.GetCounter() != w.granted.GetCounter() || token.GetShard() != w.granted.GetShard():
+		d.releaseGrant(w.session, outcome)
+	}
+}
+
+// releaseGrant hands back a job that no client will hear of.
+func (d *Door) releaseGrant(s *Session, outcome *wire.Outcome) {
+	if lease := outcome.GetLease(); lease.GetJob() != nil {
+		release := &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: lease.GetToken()}}
+		d.links[lease.GetToken().GetShard()].add(&op{command: &wire.Command{Owner: s.owner, Op: release}})
+	}
+}
+
+// decline goes to every shard, since any of them may have granted one of the polls.
+func (d *Door) decline(s *Session, call Call) {
+	if req := call.Command.GetDecline(); req.GetSession() == s.nonce {
+		declined := slices.Sorted(slices.Values(req.GetPolls()))
+		for _, w := range s.polls {
+			if _, found := slices.BinarySearch(declined, w.call); found {
+				d.finish(w, catalog.NoJob())
+			}
+		}
+	}
+	others := len(d.links)
+	for _, l := range d.links {
+		l.add(&op{command: call.Command, session: s, call: call.ID, others: &others})
+	}
+}
+
+func (d *Door) expirePolls() {
+	finished := func(w *waiter) bool { return w.done }
+	for e := d.polling.Front(); e != nil; {
+		s := e.Value.(*Session)
+		e = e.Next()
+		for _, w := range s.polls {
+			if w.claim == nil && d.now >= w.deadline && !w.done {
+				d.finish(w, catalog.NoJob())
+			}
+		}
+		if s.polls = slices.DeleteFunc(s.polls, finished); len(s.polls) == 0 {
+			d.stopPolling(s)
+		}
+		for _, group := range s.idle {
+			group.waiters = slices.DeleteFunc(group.waiters, finished)
+		}
+	}
+}

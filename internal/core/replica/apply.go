@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/core/recovery"
+)
+
+// The first byte of an entry's data. An entry without data is a leader's first, or a barrier.
+const (
+	kindMachine  = 1
+	kindOverride = 2
+)
+
+// maxApplyBytes bounds one call of Apply, so that heartbeats go out during a long replay.
+const maxApplyBytes = 256 << 10
+
+// A member with more than this to apply would keep its shard waiting if it took over.
+const replayingBytes = 4 << 20
+
+// applier is the machine's place in the log.
+type applier struct {
+	index uint64
+	// booted is the commit index that the disk held at boot.
+	booted uint64
+	// era is that of the last override entry applied.
+	era uint64
+	// leading is the term given to Lead, until Follow.
+	leading uint64
+	// overriding is the last term in which this member proposed an override entry.
+	overriding uint64
+	// restoring says that the machine has yet to be given state, which is as of index.
+	restoring bool
+	state     any
+}
+
+// Propose adds an entry to the log. It refuses unless the machine leads, and while leadership is
+// being handed over or too much is unsynced. A refused entry is not in the log: offer it again.
+func (r *Replica) Propose(data []byte) bool {
+	return r.machineLeads() && !r.backlogged() && r.propose(append([]byte{kindMachine}, data...))
+}
+
+func (r *Replica) propose(data []byte) bool {
+	err := r.raft.Propose(data)
+	r.drain()
+	return err == nil
+}
+
+// replaying reports whether the machine is far from an index.
+func (r *Replica) replaying(to uint64) bool {
+	a := &r.applier
+	return a.restoring || (a.index < to && r.log.bytesThrough(to)-r.log.bytesThrough(a.index) > replayingBytes)
+}
+
+func (r *Replica) machineLeads() bool { return r.leads() && r.applier.leading == r.log.term }
+
+// Uncommitted counts this leader's proposals that are not yet known to be committed.
+func (r *Replica) Uncommitted() int {
+	if !r.machineLeads() {
+		return 0
+	}
+	return int(r.log.last().Index - r.log.commit)
+}
+
+// Apply applies a bounded amount of what is committed and runs the reads that are ready.
+// It reports whether more remains.
+func (r *Replica) Apply() bool {
+	a := &r.applier
+	if a.leading != 0 && !r.machineLeads() {
+		a.leading = 0
+		r.machine.Follow()
+	}
+	if a.restoring {
+		r.machine.Restore(a.state)
+		a.restoring, a.state = false, nil
+	}
+	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
+		r.applyNext()
+	}
+	if r.leads() && a.leading == 0 && a.index >= r.election.first.Index {
+		r.takeLead()
+	}
+	r.saveSnapshotIfDue()
+	lending := r.lend()
+	// A group of one confirms at once, and no later event would bring the driver back for it.
+	r.askForReads()
+	if a.era == recovery.Era(r.log.term) {
+		r.reads.finish(a.index)
+	} else {
+		// The state may have lost changes, and does not say so yet.
+		r.reads.finish(0)
+	}
+	return lending || a.index < r.log.commit
+}
+
+func (r *Replica) applyNext() {
+	r.applier.index++
+	entry := r.log.entry(r.applier.index)
+	data := entry.GetData()
+	if len(data) == 0 {
+		return
+	}
+	switch data[0] {
+	case kindMachine:
+	case kindOverride:
+		r.applier.era = recovery.Era(entry.GetTerm())
+	default:
+		panic(fmt.Sprintf("replica: entry %d is of unknown kind %d; run the release that wrote it", entry.GetIndex(), data[0]))
+	}
+	r.machine.Apply(entry.GetTerm(), data[1:])
+}
+
+// takeLead lets the machine lead, once the log has an override entry for this term's era.
+func (r *Replica) takeLead() {
+	a, term := &r.applier, r.log.term
+	switch {
+	case a.era == recovery.Era(term):
+		a.leading = term
+		r.machine.Lead(term)
+	case a.overriding != term:
+		if r.propose(append([]byte{kindOverride}, r.machine.OverrideEntry(r.random.Uint32())...)) {
+			a.overriding = term
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// Override ends a recovery's wait by trusting the disks that have replied. It does nothing on a
+// replica that is not waiting, and fails if those disks are too few. It covers the other members
+// that have replied and are waiting too.
+//
+// It moves the term into a new era. No leader of that era lets its machine lead before an override
+// entry is in the log, and no follower goes on before checking that what it applied is still there.
+func (r *Replica) Override(_ time.Duration) error {
+	if r.census == nil || r.copying != nil {
+		return nil
+	}
+	if !r.census.Trust() {
+		return errors.New("cannot override: " + r.census.Explain(r.name))
+	}
+	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.cfg.ID
+	r.disk.dirty = true
+	for _, p := range r.peers {
+		if !slices.Contains(r.census.Missing(), p.id) {
+			p.trusted = r.lives[p.place]
+		}
+	}
+	r.copyIfProven()
+	return nil
+}
+
+// alignment checks this member's last committed entry against a leader of a later era.
+// Raft takes committed entries on trust, and an override may have lost some.
+type alignment struct {
+	// The question last asked, at tick askedAt, of the leader of term.
+	id, term, askedAt uint64
+	commit            position
+	// confirmed is the last term whose leader had the entry.
+	confirmed uint64
+}
+
+// aligned reports whether Raft may hear from the leader of a term. If not, it asks the question.
+func (r *Replica) aligned(leader *peer, term uint64) bool {
+	a, commit := &r.alignment, r.log.at(r.log.commit)
+	if recovery.Era(commit.Term) == recovery.Era(term) || commit.Index == 0 || r.log.last().Term == term || a.confirmed == term {
+		return true
+	}
+	if a.term != term || a.commit != commit {
+		a.id, a.term, a.commit = r.random.Uint64(), term, commit
+	} else if r.ticks-a.askedAt < resendTicks {
+		return false
+	}
+	a.askedAt = r.ticks
+	r.send(leader, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{Fetch: &wire.Fetch{Id: a.id, After: commit.Wire()}}})
+	return false
+}
+
+func (r *Replica) receiveAlignment(leader *peer, m *wire.Fetched) {
+	a := &r.alignment
+	stale := m.GetId() != a.id || m.GetTerm() != a.term || a.term < r.log.term || a.commit != r.log.at(r.log.commit)
+	if r.raft == nil || stale || r.log.last().Term == a.term {
+		return
+	}
+	if m.GetFound() {
+		// Entering the leader's term at once keeps an older leader from committing more here.
+		a.confirmed = a.term
+		r.step(r.fromLeader(pb.MsgHeartbeat, leader.id, a.term))
+		return
+	}
+	// A log that reaches the leader's term holds everything that this member may have helped to commit.
+	r.stopRaft()
+	r.dropFetch()
+	r.beginCopy(recovery.Proof{Donor: leader.id, Target: position{Term: a.term}, Term: a.term})
+}

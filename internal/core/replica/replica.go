@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Replica is one member of a shard's group.
+type Replica struct {
+	cfg     Config
+	env     Env
+	machine Machine
+	random  *rand.Rand
+	ticks   uint64
+
+	// peers are the other members, by rising id. self is this member's place in lives.
+	peers  []*peer
+	self   int
+	lives  recovery.Lives
+	origin wire.Origin
+
+	log  memoryLog
+	disk disk
+	// raft is nil from a boot until the recovered state is on the disk.
+	raft *raft.RawNode
+	// census is set during a recovery, and copying while a log is being copied.
+	census  *recovery.Census
+	copying *copying
+
+	election  election
+	alignment alignment
+	applier   applier
+	snapshots snapshots
+	reads     reads
+
+	// What Flush hands to Env.
+	outbox []envelope
+	chores []func()
+}
+
+// peer is what a replica knows of another member.
+type peer struct {
+	id    uint64
+	place int
+	// owed says that a Hello awaits its Standing.
+	owed bool
+	// replaying is from the peer's latest message.
+	replaying bool
+	// trusted is the peer's life that this member's override covered.
+	trusted *wire.Life
+	// barrier was proposed after a Hello from the peer's latest life.
+	barrier position
+	// The peer asked at tick heldAt that the entries after held be kept.
+	held, heldAt uint64
+	// Only on a leader: the ticks of the peer's last reply and of the last snapshot offered to it.
+	heardAt, offeredAt uint64
+	pace               pace
+}
+
+type envelope struct {
+	to      uint64
+	message *wire.ReplicaMessage
+}
+
+// New starts a replica from what its disk holds.
+func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
+	if cfg.SnapshotFloor == 0 {
+		cfg.SnapshotFloor = defaultSnapshotFloor
+	}
+	state := boot.State
+	r := &Replica{
+		cfg: cfg, env: env, machine: m,
+		random: rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
+		lives:  recovery.NewLives(len(cfg.Members), state.GetLives()),
+		origin: state.GetOrigin(),
+		log:    memoryLog{members: cfg.Members, term: state.GetTerm(), vote: state.GetVote()},
+	}
+	for place, id := range slices.Sorted(slices.Values(cfg.Members)) {
+		if id == cfg.ID {
+			r.self = place
+		} else {
+			r.peers = append(r.peers, &peer{id: id, place: place})
+		}
+	}
+	r.log.reset(state.GetSnapshot())
+	r.log.add(entriesFromWire(boot.Entries))
+	r.log.commit = max(r.log.commit, state.GetCommit())
+	r.log.handed = r.log.last().Index
+	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
+	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, era: r.log.snapshot.GetEra()}
+	r.reads.batch = r.random.Uint64()
+	if r.log.snapshot != nil {
+		m.Restore(boot.Snapshot)
+	}
+	if recovery.Intact(state, boot.Marker) {
+		r.disk.marker = boot.Marker
+		r.startAfterWrite()
+	} else {
+		r.origin = recovery.Origin(state, boot.Marker)
+		r.beginRecovery()
+	}
+	return r
+}
+
+// Tick advances the timers by one TickInterval.
+func (r *Replica) Tick(now time.Duration) {
+	r.ticks++
+	r.reads.now = now
+	r.tickRecovery()
+	r.tickSnapshots()
+	switch {
+	case r.raft == nil:
+	case r.leads():
+		r.tickLeader()
+	default:
+		r.tickFollower()
+	}
+}
+
+// Receive takes a message from another member.
+func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) {
+	p := r.peer(from)
+	if p == nil || !r.admit(p, m) {
+		return
+	}
+	p.replaying = m.GetReplaying()
+	switch body := m.GetBody().(type) {
+	case *wire.ReplicaMessage_Raft:
+		r.receiveRaft(p, body.Raft)
+	case *wire.ReplicaMessage_Hello:
+		r.receiveHello(p)
+	case *wire.ReplicaMessage_Standing:
+		r.receiveStanding(p, body.Standing)
+	case *wire.ReplicaMessage_Fetch:
+		r.receiveFetch(p, body.Fetch)
+	case *wire.ReplicaMessage_Fetched:
+		r.receiveFetched(p, body.Fetched)
+	case *wire.ReplicaMessage_Hold:
+		r.hold(p, body.Hold.GetIndex())
+	case *wire.ReplicaMessage_Resign:
+		r.receiveResign(p, body.Resign)
+	}
+}
+
+// Flush hands out messages and writes. It applies nothing.
+func (r *Replica) Flush(now time.Duration) {
+	r.askForReads()
+	w := r.nextWrite(now)
+	// A leader's appends leave before its own write starts, so that the syncs overlap.
+	for _, e := range r.outbox {
+		r.env.Send(e.to, e.message)
+	}
+	if w != nil {
+		r.env.Write(w)
+	}
+	for _, chore := range r.chores {
+		chore()
+	}
+	clear(r.outbox)
+	r.outbox, r.chores = r.outbox[:0], nil
+}
+
+// Status returns the replica's own view.
+func (r *Replica) Status() Status {
+	s := Status{
+		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.election.leader,
+		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
+		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0),
+	}
+	switch {
+	case r.copying != nil:
+		s.Recovery = "copying the log of " + r.name(r.copying.Donor)
+	case r.census != nil:
+		s.WaitingFor, s.Recovery = r.census.Missing(), r.census.Explain(r.name)
+	case r.raft == nil:
+		s.Recovery = "waiting for its own disk"
+	case r.leads():
+		s.State = tampv1.ReplicaState_REPLICA_STATE_LEADER
+	case r.election.state == raft.StateFollower:
+		s.State = tampv1.ReplicaState_REPLICA_STATE_FOLLOWER
+	default:
+		s.State = tampv1.ReplicaState_REPLICA_STATE_CANDIDATE
+	}
+	return s
+}
+
+func (r *Replica) name(member uint64) string {
+	if r.cfg.Name == nil {
+		return fmt.Sprint("member ", member)
+	}
+	return r.cfg.Name(member)
+}
+
+func (r *Replica) peer(id uint64) *peer {
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// address binds a message to the two lives as they are now, however long it then waits for the disk.
+func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
+	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying(r.log.last().Index)
+	return envelope{to: p.id, message: m}
+}
+
+func (r *Replica) send(p *peer, m *wire.ReplicaMessage) {
+	r.outbox = append(r.outbox, r.address(p, m))
+}
+
+// between returns a number from lo to hi, both included.
+func (r *Replica) between(lo, hi uint64) uint64 { return lo + r.random.Uint64N(hi-lo+1) }

@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A trio is shard 0 of four members. The first three hold it, and their messages arrive at once.
+type trio [3]*trioMember
+
+type trioMember struct {
+	lone
+	trio *trio
+}
+
+func (m *trioMember) Send(to uint64, message *wire.ReplicaMessage) {
+	m.trio[to-1].Replica().Receive(m.now, m.cfg.Replica.ID, message)
+}
+
+func newTrio() *trio {
+	g := &trio{}
+	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}, Shards: 4, Replicas: 3}
+	for i := range g {
+		id := uint64(i + 1)
+		cfg := Config{Genesis: genesis, Replica: replica.Config{ID: id, Members: Members(genesis, 0), Seed: id}}
+		g[i] = &trioMember{trio: g}
+		g[i].Shard = New(0, cfg, replica.Boot{State: replica.Birth().State}, g[i])
+	}
+	return g
+}
+
+// run has member 1's door send a Forward at every tick, and returns who then leads.
+func (g *trio) run(d time.Duration, f *wire.Forward) (leader uint64) {
+	for range d / replica.TickInterval {
+		for _, m := range g {
+			m.ids++
+			f.Door, f.Number = 1, m.ids
+			m.Forward(m.now, 1, f)
+			m.sync(replica.TickInterval)
+		}
+	}
+	return g[0].Status().GetLeader()
+}
+
+func TestAShardThatWasGivenAwayStaysAwayUntilItsMemberWantsItBack(t *testing.T) {
+	g := newTrio()
+	for _, step := range []struct {
+		lasting time.Duration
+		forward *wire.Forward
+		leader  uint64
+	}{
+		{2 * rebalanceEvery, &wire.Forward{}, 1},
+		{time.Second, &wire.Forward{Successors: []uint64{4, 3, 2}, Relieved: true}, 3},
+		{3 * rebalanceEvery, &wire.Forward{Relieved: true}, 3},
+		{rebalanceEvery + time.Second, &wire.Forward{}, 1},
+	} {
+		if got := g.run(step.lasting, step.forward); got != step.leader {
+			t.Fatalf("after %v of %v, member %d leads, want %d", step.lasting, step.forward, got, step.leader)
+		}
+	}
+}

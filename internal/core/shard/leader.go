@@ -1,0 +1,268 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/batcher"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An entry takes this much from the batcher, and as many grants and expiries again. It applies in
+// about 10 ms, which is then the most that one table's burst adds to another's wait.
+var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
+
+// Renewals are small and quick to apply, and go ahead of the tables' turns. An entry adds at most half a
+// second to shard time, so at this many every lease that admission allows is renewed within the default lease.
+const entryRenewals = 32 << 10
+
+// A new leader expires nothing for this long, while doors resend what waited in the last one's queue.
+const expiryGrace = 250 * time.Millisecond
+
+// A worker of a blocked build asks again this often, so that it stays in sight and notices an unblock.
+const blockedRetryMs = 2000
+
+// A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
+type leader struct {
+	*Shard
+	term          uint64
+	clock         leaseClock
+	began         time.Duration
+	rebalancedAt  time.Duration
+	commitTime    time.Duration // A moving average.
+	tickedAt, lag time.Duration
+	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
+
+	doors    []*doorLink
+	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
+	queue    batcher.Batcher[request]
+	renewals []request
+	claims   []request
+	declined declinedClaims
+	cutAt    time.Duration // When the latest entry was cut.
+
+	unproposed *proposal // Cut, but refused by the log so far.
+	proposed   []*proposal
+}
+
+type requestID struct{ door, id uint64 }
+
+// A request is a command and where its outcome goes. The leader's own commands have no link.
+type request struct {
+	requestID
+	link    *doorLink
+	command *wire.Command
+}
+
+type proposal struct {
+	cutAt    time.Duration
+	entry    *wire.Entry
+	data     []byte
+	requests []request // One for each of the entry's commands.
+}
+
+func newLeader(s *Shard, term uint64) *leader {
+	l := &leader{
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now, tickedAt: s.now,
+		pending: map[requestID]struct{}{},
+	}
+	for _, m := range s.cfg.Genesis.GetMembers() {
+		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - heartbeatEvery})
+	}
+	return l
+}
+
+func (l *leader) receive(from uint64, f *wire.Forward) {
+	link := l.accept(from, f)
+	if link == nil {
+		return
+	}
+	l.handOver(f.GetSuccessors())
+	for i, cmd := range f.GetCommands() {
+		r := request{requestID{f.GetDoor(), f.GetIds()[i]}, link, cmd}
+		if _, resent := l.pending[r.requestID]; resent {
+			continue
+		}
+		l.pending[r.requestID] = struct{}{}
+		if claim := cmd.GetClaim(); claim != nil {
+			l.receiveClaim(r, claim)
+		} else if cmd.GetRenew() != nil {
+			l.renewals = append(l.renewals, r)
+		} else if earlier := l.catalog.Committed(cmd.GetResult()); earlier != nil {
+			// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
+			l.answer(r, earlier)
+		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
+			l.throttledCalls++
+			l.answer(r, refusal)
+		} else {
+			l.declined.add(l.now, cmd.GetDecline())
+			l.queue.Add(l.queueOf(cmd), r, cmd.SizeVT())
+		}
+	}
+}
+
+func claimID(claim *wire.Claim) catalog.ClaimID {
+	return catalog.ClaimID{Session: claim.GetSession(), Call: claim.GetCall()}
+}
+
+// receiveClaim answers at once if an earlier leader, or a lost report, already served the claim.
+func (l *leader) receiveClaim(r request, claim *wire.Claim) {
+	if earlier := l.catalog.Granted(r.command.GetOwner(), claimID(claim)); earlier != nil {
+		l.answer(r, earlier)
+		return
+	}
+	if build := claim.GetPoll().GetBuild(); catalog.Blocked(l.catalog.Settings(), build) {
+		refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "an operator has blocked the build %q", build)
+		refusal.Refusal.RetryAfterMs = blockedRetryMs
+		l.answer(r, refusal)
+		return
+	}
+	l.claims = append(l.claims, r)
+}
+
+// queueOf names the queue in which a command waits: its table's id, or 0 if it has none. A table's
+// attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
+func (l *leader) queueOf(cmd *wire.Command) uint64 {
+	if token := cmd.Token(); token != nil {
+		table, attempt := l.catalog.TableOfToken(token)
+		if attempt {
+			return table | batcher.Apart
+		}
+		return table
+	}
+	if t := l.catalog.Table(cmd.TableName()); t != nil {
+		return t.ID()
+	}
+	return cmd.TableID()
+}
+
+// backlog returns how many entries the waiting commands would fill.
+func (l *leader) backlog() int {
+	size := l.queue.Size()
+	return max(size.Items/entryLimit.Items, size.Bytes/entryLimit.Bytes, len(l.renewals)/entryRenewals)
+}
+
+// waiting measures what the next entries must carry.
+func (l *leader) waiting() batcher.Size {
+	size := l.queue.Size()
+	size.Items += len(l.claims) + len(l.renewals)
+	return size
+}
+
+// propose is group commit. It waits for a time only while the doors are crowded.
+func (l *leader) propose() {
+	if l.unproposed == nil && l.mayCut() && !l.gathering() {
+		l.unproposed = l.cut()
+	}
+	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {
+		l.proposed, l.unproposed = append(l.proposed, p), nil
+	}
+}
+
+// cut makes the next entry, or returns nil if there is nothing to log.
+func (l *leader) cut() *proposal {
+	renewals := min(len(l.renewals), entryRenewals)
+	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
+	l.renewals = slices.Delete(l.renewals, 0, renewals)
+	for _, n := range l.dispatcher.TakeNarrows() {
+		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
+	}
+	requests = l.appendGrants(requests)
+	if len(requests) == 0 && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+		return nil
+	}
+	l.cutAt = l.now
+	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
+	requests = l.appendExpiries(requests, entry.GetTimeMs())
+	entry.Commands = make([]*wire.Command, len(requests))
+	for i, r := range requests {
+		entry.Commands[i] = r.command
+	}
+	return &proposal{l.now, entry, encode(entry), requests}
+}
+
+// appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
+func (l *leader) appendGrants(requests []request) []request {
+	n := min(len(l.claims), entryLimit.Items)
+	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
+	for _, r := range l.claims[:n] {
+		claim := r.command.GetClaim()
+		if l.declined.has(claimID(claim)) {
+			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
+			continue
+		}
+		var grant *wire.Grant
+		if !throttled {
+			grant = l.dispatcher.Plan(claim, n)
+		}
+		if grant == nil {
+			l.answer(r, catalog.NoJob())
+			continue
+		}
+		if grant.GetJob() == 0 {
+			l.startDelays.Add(l.dispatcher.Waited())
+		}
+		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
+		requests = append(requests, r)
+	}
+	l.claims = slices.Delete(l.claims, 0, n)
+	return requests
+}
+
+// appendExpiries spares a lease with a command in the queue: waiting here never makes a result late.
+// Commands already cut come before the expiry in the log, and so beat it.
+func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
+	overdue := l.catalog.Overdue(timeMs)
+	if len(overdue) == 0 || l.now-l.began < expiryGrace {
+		return requests
+	}
+	queued := map[uint64]bool{}
+	for r := range l.queue.All {
+		queued[r.command.Token().GetCounter()] = true
+	}
+	for _, r := range l.renewals {
+		queued[r.command.Token().GetCounter()] = true
+	}
+	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
+	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {
+		op := &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}
+		requests = append(requests, request{command: &wire.Command{Op: op}})
+	}
+	return requests
+}
+
+// applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
+func (l *leader) applyNext() {
+	p := l.proposed[0]
+	l.timeCommit(p)
+	l.clock.advance(l.now, p.entry.GetTimeMs())
+	l.proposed, l.entryTicks = slices.Delete(l.proposed, 0, 1), 0
+	if n := len(p.requests); n > 0 {
+		l.batches.Add(n)
+	}
+	l.appliedCommands += uint64(len(p.requests))
+	for i, outcome := range l.catalog.Apply(p.entry) {
+		l.answer(p.requests[i], outcome)
+	}
+	l.settle(p)
+}
+
+func (l *leader) settle(p *proposal) {
+	for _, cmd := range p.entry.GetCommands() {
+		if grant := cmd.GetGrant(); grant != nil {
+			l.dispatcher.Settle(grant)
+		}
+	}
+}
+
+func (l *leader) resign() {
+	for _, p := range l.proposed {
+		l.settle(p)
+	}
+	if l.unproposed != nil {
+		l.settle(l.unproposed)
+	}
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	heartbeatEvery = 50 * time.Millisecond
+	// A door pings every 100 ms. One that has not been heard for this long is no place to send clients.
+	doorSilence = 500 * time.Millisecond
+	// A loop that is slower than this is as good as stuck.
+	maxLag = time.Second
+	// A report ends once it has this many bytes of outcomes.
+	maxReportBytes = 1 << 20
+)
+
+// A doorLink is the leader's end of its exchange with one member's door.
+type doorLink struct {
+	member uint64
+	// From the door's latest Forward.
+	door, number uint64
+	echoMs       int64
+	reach        uint32
+	rest         time.Duration
+	relieved     bool
+	heardAt      time.Duration
+
+	outcomes   []*wire.Outcome
+	offered    []*wire.Offer
+	reportedAt time.Duration
+	reports    uint64 // The latest number. One is skipped to tell the door of a loss.
+}
+
+// accept returns the link of a Forward that is in order, or nil.
+func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
+	i := slices.IndexFunc(l.doors, func(link *doorLink) bool { return link.member == from })
+	if i < 0 || len(f.GetIds()) != len(f.GetCommands()) {
+		return nil
+	}
+	link := l.doors[i]
+	if f.GetDoor() != link.door || f.GetNumber() > link.number+1 {
+		link.reports++
+	}
+	if f.GetDoor() != link.door {
+		link.door, link.outcomes = f.GetDoor(), nil
+		link.reportedAt = l.now - heartbeatEvery // The door is not ready until it hears its echo.
+	} else if f.GetNumber() <= link.number {
+		return nil
+	}
+	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
+	link.reach, link.heardAt = f.GetReach(), l.now
+	link.rest, link.relieved = time.Duration(f.GetRestUs())*time.Microsecond, f.GetRelieved()
+	return link
+}
+
+func (l *leader) answer(r request, outcome *wire.Outcome) {
+	if r.link == nil {
+		return
+	}
+	delete(l.pending, r.requestID)
+	if r.door == r.link.door {
+		outcome.Id = r.id
+		r.link.outcomes = append(r.link.outcomes, outcome)
+	}
+}
+
+// measureLag is called at each tick. It keeps a moving average, so one pause is forgotten within a few ticks.
+func (l *leader) measureLag() {
+	late := min(max(l.now-l.tickedAt-replica.TickInterval, 0), maxLag)
+	l.lag, l.tickedAt = l.lag+(late-l.lag)/4, l.now
+}
+
+// beat brings the next reports forward to leave with Raft's heartbeats, so that an idle member wakes once for both.
+func (l *leader) beat() {
+	for _, link := range l.doors {
+		link.reportedAt = l.now - heartbeatEvery
+	}
+}
+
+func (l *leader) hasNews() bool {
+	return slices.ContainsFunc(l.doors, func(link *doorLink) bool { return len(link.outcomes) > 0 })
+}
+
+// report tells each door its outcomes and the work on offer. It reports whether the search for
+// work should go on.
+func (l *leader) report() (more bool) {
+	var offers []*wire.Offer
+	if l.dispatcher.Throttle(l.backlog()) == "" {
+		offers, more = l.dispatcher.Offers()
+	}
+	var bestReach uint32
+	for _, link := range l.doors {
+		if l.now-link.heardAt < doorSilence {
+			bestReach = max(bestReach, link.reach)
+		}
+	}
+	for _, link := range l.doors {
+		if len(link.outcomes) == 0 && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
+			continue
+		}
+		link.offered, link.reportedAt = offers, l.now
+		for first := true; first || len(link.outcomes) > 0; first = false {
+			link.reports++
+			l.env.Report(link.member, &wire.Report{
+				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
+				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
+				CommitUs: uint32(l.recentCommitTime().Microseconds()),
+			})
+		}
+	}
+	return more
+}
+
+func hasNewFormat(offers, before []*wire.Offer) bool {
+	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool {
+		return !slices.ContainsFunc(before, func(old *wire.Offer) bool { return old.GetFormat() == offer.GetFormat() })
+	})
+}
+
+func (link *doorLink) takeOutcomes() []*wire.Outcome {
+	n := 0
+	for bytes := 0; n < len(link.outcomes) && bytes < maxReportBytes; n++ {
+		bytes += link.outcomes[n].RoughSize()
+	}
+	taken := link.outcomes[:n:n]
+	link.outcomes = link.outcomes[n:]
+	return taken
+}

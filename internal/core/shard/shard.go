@@ -1,0 +1,210 @@
+// Package shard is the step machine of one replica of one shard.
+//
+// Commands come from doors. On the leader they pass through the batcher and the log to the catalog,
+// and their outcomes go back to the doors. One goroutine calls every method: it delivers what has
+// arrived, then calls Advance.
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/dispatch"
+	"github.com/quarrystone/tamp/internal/core/histogram"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Config is fixed for one boot.
+type Config struct {
+	Genesis *tampv1.Genesis
+	Shard   uint32
+	Replica replica.Config
+}
+
+// Env is the outside world. No call blocks or calls back.
+type Env interface {
+	replica.Env
+	// Report sends to a member's door, which may be this member's. It may be lost.
+	Report(to uint64, r *wire.Report)
+}
+
+// A Shard is one member's replica of a shard.
+type Shard struct {
+	cfg     Config
+	env     Env
+	now     time.Duration
+	replica *replica.Replica
+	state
+	leader *leader // Nil unless this replica leads.
+
+	appliedEntries, appliedCommands, throttledCalls uint64
+	batches                                         histogram.Sizes
+	startDelays                                     histogram.Durations
+}
+
+// state is what a snapshot replaces.
+type state struct {
+	catalog    *catalog.Catalog
+	dispatcher *dispatch.Dispatcher
+}
+
+func stateOf(c *catalog.Catalog) state { return state{c, dispatch.New(c)} }
+
+// Decode reads a snapshot into the form that the replica restores. It is slow, so it runs off the loop.
+func Decode(r io.Reader) (any, error) {
+	c, err := catalog.Load(r)
+	if err != nil {
+		return nil, err
+	}
+	return stateOf(c), nil
+}
+
+// New starts a replica from what its disk holds.
+func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
+	s := &Shard{cfg: cfg, env: env, now: now}
+	machine{s}.Restore(nil)
+	cfg.Replica.Shards = cfg.Genesis.GetShards()
+	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
+	return s
+}
+
+// Replica returns the part that takes events from peers and from the disk.
+func (s *Shard) Replica() *replica.Replica { return s.replica }
+
+// Catalog returns the state as applied so far. It may be behind; Read gives one that is not.
+func (s *Shard) Catalog() *catalog.Catalog { return s.catalog }
+
+// Forward takes commands from a member's door. Any but the leader ignores them, and the door resends.
+func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
+	s.now = now
+	if s.leader != nil {
+		s.leader.receive(from, f)
+	}
+}
+
+// Read calls done, from Advance, once the catalog holds everything acknowledged before this call.
+func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
+	s.replica.Read(now, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(s.catalog, nil)
+	})
+}
+
+// Tick is called every replica.TickInterval.
+func (s *Shard) Tick(now time.Duration) {
+	s.now = now
+	s.replica.Tick(now)
+	if s.leader != nil && s.replica.Beats() {
+		s.leader.beat()
+	}
+	if s.leader != nil {
+		s.leader.measureLag()
+		s.leader.timeEntry()
+		s.leader.rebalance()
+	}
+}
+
+// Advance does what the events since the last call made possible. It reports whether it should be
+// called again without waiting for another.
+func (s *Shard) Advance(now time.Duration) (more bool) {
+	s.now = now
+	s.dispatcher.SetTime(now)
+	// The next entry leaves before the last is applied, so that its syncs overlap the apply.
+	s.propose()
+	more = s.replica.Apply()
+	if s.leader != nil {
+		more = s.leader.report() || more
+	}
+	s.propose()
+	return more || (s.leader != nil && s.leader.hasNews())
+}
+
+func (s *Shard) propose() {
+	if s.leader != nil {
+		s.leader.propose()
+	}
+	s.replica.Flush(s.now)
+}
+
+// Status returns this replica's own view.
+func (s *Shard) Status() *tampv1.ShardStatus {
+	r := s.replica.Status()
+	status := &tampv1.ShardStatus{
+		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied,
+		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots,
+		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
+	}
+	s.catalog.Describe(status)
+	if s.leader != nil {
+		status.Throttled = cmp.Or(s.leader.slowLog(), s.dispatcher.ThrottleIngests(s.leader.backlog()))
+		status.KeepingUp = s.replica.KeepingUp()
+		for _, offer := range s.leader.doors[0].offered {
+			status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())
+		}
+	}
+	return status
+}
+
+// machine is the shard as its replica sees it.
+type machine struct{ *Shard }
+
+func (m machine) Apply(_ uint64, data []byte) {
+	m.appliedEntries++
+	if m.leader != nil {
+		m.leader.applyNext()
+		return
+	}
+	entry := &wire.Entry{}
+	if err := entry.UnmarshalVT(data); err != nil {
+		panic(fmt.Sprintf("shard %d: a committed entry does not decode: %v", m.cfg.Shard, err))
+	}
+	m.appliedCommands += uint64(len(entry.GetCommands()))
+	m.catalog.Replay(entry)
+}
+
+func (m machine) Freeze() io.WriterTo {
+	if !m.catalog.Prepare() {
+		return nil
+	}
+	return m.catalog.Freeze()
+}
+
+func (m machine) Restore(decoded any) {
+	if decoded == nil {
+		decoded = stateOf(catalog.New(m.cfg.Shard, m.cfg.Genesis.GetIncarnation(), m.cfg.Genesis.GetSettings()))
+	}
+	m.state = decoded.(state)
+}
+
+func (m machine) Lead(term uint64) {
+	m.leader = newLeader(m.Shard, term)
+	m.dispatcher.SetTime(m.now)
+	m.dispatcher.Lead()
+}
+
+func (m machine) Follow() {
+	m.dispatcher.Follow()
+	m.leader.resign()
+	m.leader = nil
+}
+
+func (machine) OverrideEntry(random uint32) []byte {
+	op := &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: random, SuspendCredentials: true}}
+	return encode(&wire.Entry{Commands: []*wire.Command{{Op: op}}})
+}
+
+func encode(entry *wire.Entry) []byte {
+	data, err := entry.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("an entry does not encode: %v", err))
+	}
+	return data
+}

@@ -1,0 +1,46 @@
+package storetest
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/quarrystone/tamp/internal/dev/store"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// StartMinIO runs the minio program on PATH until the test ends, with the same keys and bucket as Start.
+func StartMinIO(t testing.TB) *Server {
+	t.Helper()
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := probe.Addr().String()
+	_ = probe.Close()
+	s := &Server{Dir: t.TempDir(), Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
+	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, s.Dir)
+	s.cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off")
+	if err := s.cmd.Start(); err != nil {
+		t.Fatalf("starting MinIO: %v; install minio-server from conda-forge and put it on PATH", err)
+	}
+	t.Cleanup(s.Kill)
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: store.Region, MaxRetries: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if err := client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}); err == nil {
+			return s
+		} else if time.Now().After(deadline) {
+			t.Fatalf("MinIO did not start: %v", err)
+		}
+	}
+}

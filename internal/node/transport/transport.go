@@ -1,0 +1,163 @@
+// Package transport carries messages and snapshots between the members of a cluster, over gRPC.
+//
+// Sending never blocks and may lose messages: the machines on both ends repeat what matters.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/socket"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// MaxMessageBytes bounds a gRPC message between members. Their servers must accept this much.
+	MaxMessageBytes = 16 << 20
+	// Fixed windows also turn off gRPC's bandwidth probes, which add a ping to each exchange.
+	windowBytes = 16 << 20
+	bufferBytes = 256 << 10
+)
+
+// Config describes one member's view of its peers.
+type Config struct {
+	Genesis   *tampv1.Genesis
+	ID        uint64
+	Addresses *AddressBook
+	// DialOptions come last, so they can replace the default of no TLS.
+	DialOptions []grpc.DialOption
+	Logger      *slog.Logger
+}
+
+// Transport is the sending side of one member. Its methods are safe for concurrent use.
+type Transport struct {
+	peers  map[uint64]*peer
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+}
+
+type peer struct {
+	greeting      *wire.Greeting
+	addresses     *AddressBook
+	dial          func() (*grpc.ClientConn, error)
+	replica, door *link
+	calls         sharedConn
+}
+
+// New starts connecting to every other member.
+func New(cfg Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &Transport{peers: map[uint64]*peer{}, cancel: cancel}
+	for _, m := range cfg.Genesis.Members {
+		if m.Id == cfg.ID {
+			continue
+		}
+		p := &peer{
+			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID)},
+			addresses: cfg.Addresses,
+			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
+		}
+		p.calls.peer = p
+		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
+		// The two lanes fail together, and one report of it is enough.
+		p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
+		t.wg.Go(func() { p.replica.run(ctx, func() {}) })
+		t.wg.Go(func() { p.door.run(ctx, p.calls.drop) })
+		t.peers[m.Id] = p
+	}
+	return t
+}
+
+func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
+
+func target(address string) string { return "passthrough:///" + address }
+
+func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(dialDirect), // It uses no proxy.
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+	}
+	return grpc.NewClient(target(address), append(options, extra...)...)
+}
+
+func dialDirect(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return socket.Direct(conn), err
+}
+
+// ServerOptions are what a gRPC server needs to serve peers well.
+func ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec.Server{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+	}
+}
+
+// Send queues a message for another replica of a shard.
+func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
+	if p := t.peers[to]; p != nil {
+		p.replica.enqueue(m.SizeVT(), func(parcel *wire.Parcel) {
+			parcel.ShardMessages = append(parcel.ShardMessages, &wire.ShardMessage{Shard: shard, Message: m})
+		})
+	}
+}
+
+// Forward queues a door's commands for a shard on another member.
+func (t *Transport) Forward(to uint64, f *wire.Forward) {
+	if p := t.peers[to]; p != nil {
+		p.door.enqueue(f.SizeVT(), func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
+	}
+}
+
+// Report queues a shard's report for another member's door.
+func (t *Transport) Report(to uint64, r *wire.Report) {
+	if p := t.peers[to]; p != nil {
+		p.door.enqueue(r.SizeVT(), func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
+	}
+}
+
+// Redial cuts short the wait before the next attempt to reach a member that has shown itself alive.
+func (t *Transport) Redial(member uint64) {
+	if p := t.peers[member]; p != nil {
+		signal(p.replica.redial)
+		signal(p.door.redial)
+	}
+}
+
+// Conn returns a connection for ordinary calls to another member, or nil if there is no such peer.
+// Its calls fail as soon as that member is found to be unreachable.
+func (t *Transport) Conn(member uint64) grpc.ClientConnInterface {
+	if p := t.peers[member]; p != nil {
+		return &p.calls
+	}
+	return nil
+}
+
+// Close drops every connection and what is queued.
+func (t *Transport) Close() {
+	t.cancel()
+	t.wg.Wait()
+	for _, p := range t.peers {
+		p.calls.close()
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

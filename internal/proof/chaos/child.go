@@ -1,0 +1,213 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+const (
+	childCommand = "chaos-client"
+	roleWorker   = "worker"
+	roleWriter   = "writer"
+)
+
+// A child is a worker or a writer, in a process of its own so that it can be killed and paused.
+type child struct {
+	Plan  plan
+	Role  string
+	Index int
+
+	history *recorder
+	client  *client.Client
+	store   worker.Store
+}
+
+func (c *child) name() string { return c.Role + strconv.Itoa(c.Index+1) }
+
+// RunIfChild does not return in a worker or a writer that Main started. Call it first in main and in TestMain.
+func RunIfChild() {
+	if !local.IsChild() || len(os.Args) != 3 || os.Args[1] != childCommand {
+		return
+	}
+	local.ExitWithParent()
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	var c child
+	err := json.Unmarshal([]byte(os.Args[2]), &c)
+	if err == nil {
+		err = c.run(ctx)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func (r *run) spawnClients() (err error) {
+	if r.workers, err = r.spawn(roleWorker, workerProcesses); err == nil {
+		r.writers, err = r.spawn(roleWriter, writerProcesses)
+	}
+	return err
+}
+
+func (r *run) spawn(role string, n int) ([]*local.Process, error) {
+	processes := make([]*local.Process, n)
+	for i := range processes {
+		c := child{Plan: r.plan, Role: role, Index: i}
+		encoded, err := json.Marshal(c)
+		if err != nil {
+			return nil, err
+		}
+		if processes[i], err = r.cluster.Spawn(c.name(), childCommand, string(encoded)); err != nil {
+			return nil, err
+		}
+	}
+	return processes, nil
+}
+
+// stopAll shuts clients down cleanly.
+func stopAll(processes []*local.Process) error {
+	var group errgroup.Group
+	for _, p := range processes {
+		group.Go(func() error {
+			if err := mustRun(p); err != nil {
+				return err
+			}
+			// One that has only just started again dies of the signal, which is one more crash.
+			if err := p.Stop(); err != nil && !endedBy(err, syscall.SIGTERM) {
+				return found(0, "process ended", "%v", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func endedBy(err error, signal syscall.Signal) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.Sys().(syscall.WaitStatus).Signal() == signal
+}
+
+func (c *child) run(ctx context.Context) (err error) {
+	if c.history, err = newRecorder(&c.Plan, c.name()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.history.close()) }()
+	store, err := s3store.Open(c.Plan.Store)
+	if err != nil {
+		return err
+	}
+	c.store = store
+	if c.client, err = c.history.connect(rotated(c.Plan.Addresses, c.Index)); err != nil {
+		return err
+	}
+	defer c.client.Close()
+	if c.Role == roleWorker {
+		c.store = recordedStore{store, c.history} // A writer records its own puts, with their rows.
+		mergers := map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.merge)}
+		return worker.Run(ctx, c.client, worker.Config{Mergers: mergers, Store: c.store, Slots: c.Plan.slots(), Name: c.name()})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for producer := c.Index; producer < c.Plan.Producers; producer += writerProcesses {
+		group.Go(func() error {
+			if err := c.produce(ctx, producer); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func rotated(addresses []string, by int) []string {
+	by %= len(addresses)
+	return slices.Concat(addresses[by:], addresses[:by])
+}
+
+// merge spends part of its time before it reads and the rest after it uploads, so that a zombie can be caught at either.
+func (c *child) merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
+	total := c.Plan.jobTime(xxhash.Sum64String(task.Path("")))
+	before := min(total, jobDuration) / 2
+	sleep(ctx, before)
+	result, err := format.Merger(c.Plan.format()).Merge(ctx, task)
+	if err == nil {
+		sleep(ctx, total-before) // A result is sent even if its lease is lost, to try the fence.
+	}
+	return result, err
+}
+
+// produce ingests a producer's steps in order, until ctx ends.
+func (c *child) produce(ctx context.Context, producer int) error {
+	table, name := c.Plan.tableName(c.Plan.tableOf(producer)), producerName(producer)
+	committed, err := c.client.Sequence(ctx, table, name)
+	if err != nil {
+		return err
+	}
+	// Starting one step early makes every restart replay something that has committed.
+	for step := max(committed, 1); sleep(ctx, c.Plan.due(producer, step)-time.Duration(c.history.now())); {
+		switch err := c.ingest(ctx, table, name, producer, step); {
+		case err == nil, client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):
+			step++
+		case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE):
+		case errors.As(err, new(*worker.StoreDownError)):
+			slog.Warn("the store is down", "producer", name, "step", step, "cause", err)
+		default:
+			return fmt.Errorf("step %d of %s: %w", step, name, err)
+		}
+	}
+	return nil
+}
+
+func (c *child) ingest(ctx context.Context, table, name string, producer int, step uint64) error {
+	ingest, err := c.client.BeginIngest(ctx, table)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest), c.Plan.format())
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	partition, window, input := c.Plan.input(producer, step)
+	runs := make([]*tampv1.Run, len(input))
+	for i, rows := range input {
+		sent := c.history.now()
+		files, err := w.WriteRun(rows)
+		if err != nil {
+			return err
+		}
+		runs[i] = &tampv1.Run{Partition: partition, Window: window, Files: files}
+		for _, file := range files {
+			recorded := make([]*check.Row, file.GetRows())
+			for i := range recorded {
+				recorded[i] = recordedRow(&rows[i])
+			}
+			rows = rows[len(recorded):]
+			c.history.object(sent, check.Access_ACCESS_PUT, file.GetPath(), recorded)
+		}
+	}
+	_, err = ingest.CommitSequence(ctx, name, step, runs...)
+	return err
+}

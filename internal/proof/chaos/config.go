@@ -1,0 +1,108 @@
+package chaos
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/lab/labflag"
+)
+
+const maxDeleteDelay = time.Minute
+
+// A config describes one run. The flags in bind explain its fields.
+type config struct {
+	seed       uint64
+	duration   time.Duration
+	rate       float64
+	tables     int
+	fanIn      int
+	dir        string
+	json       bool
+	safetyOnly bool
+	// kinds are the faults to inject.
+	kinds []string
+
+	nodes, shards, replicas int
+	lease, deleteDelay      time.Duration
+
+	addresses, periods, judge string
+}
+
+func (c config) external() bool { return c.addresses != "" }
+
+// ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay"}
+
+func (c *config) bind(f *flag.FlagSet) {
+	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
+	f.DurationVar(&c.duration, "duration", time.Minute, "how long the load and the faults go on")
+	f.Float64Var(&c.rate, "rate", 500, "jobs made possible each second")
+	f.IntVar(&c.tables, "tables", 64, "tables; the first gets a third of the load")
+	f.IntVar(&c.fanIn, "fan-in", 10, "inputs of a job")
+	f.StringVar(&c.dir, "dir", "", "new `folder` for the history, the timeline and the logs (default: a temporary one, which is kept)")
+	f.BoolVar(&c.json, "json", false, "print the report as one line of JSON")
+	f.BoolVar(&c.safetyOnly, "safety-only", false, "leave out the time bounds, for a machine that is too busy to keep them")
+	f.Func("only", "inject only these `kinds` of fault, separated by commas: "+strings.Join(allKinds(), ", "), func(list string) error {
+		c.kinds = strings.Split(list, ",")
+		return nil
+	})
+
+	f.IntVar(&c.nodes, "nodes", 3, "coordinators to start")
+	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
+	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
+	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
+	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")
+
+	f.StringVar(&c.addresses, "cluster", "", "`addresses` of all the nodes of a running cluster, separated by commas: load and check it, and inject nothing")
+	f.StringVar(&c.periods, "faults", "", "`file` of the faults that came from outside, read when the run has ended")
+	f.StringVar(&c.judge, "judge", "", "run nothing, and judge the history in this `folder` again")
+}
+
+// parseConfig reads the flags. Help goes to out.
+func parseConfig(args []string, out io.Writer) (config, error) {
+	var c config
+	f := flag.NewFlagSet("tamp-lab chaos", flag.ContinueOnError)
+	c.bind(f)
+	given, err := labflag.Parse(f, args, "Break a cluster under load, and check every promise.", ownClusterFlags, out)
+	if err != nil {
+		return c, err
+	}
+	if !given["seed"] {
+		c.seed = uint64(rand.Uint32())
+	}
+	if !given["only"] && !c.external() {
+		c.kinds = allKinds()
+	}
+	if !given["nodes"] {
+		c.nodes = max(c.nodes, c.replicas)
+	}
+	return c, c.check()
+}
+
+func (c config) check() error {
+	for _, kind := range c.kinds {
+		if !slices.Contains(allKinds(), kind) {
+			return fmt.Errorf("there is no fault %q; the kinds are %s", kind, strings.Join(allKinds(), ", "))
+		}
+		if c.external() && !slices.Contains(kindsOf(clientFaults), kind) {
+			return fmt.Errorf("%s needs a cluster of the lab's own; with --cluster, --only takes %s", kind, strings.Join(kindsOf(clientFaults), ", "))
+		}
+	}
+	switch {
+	case c.duration <= 0 || c.tables < 1 || c.shards < 0 || c.fanIn < 2 || !(c.rate >= 1 && c.rate <= 100_000):
+		return errors.New("--duration, --tables and --shards must be above 0, --fan-in 2 or more, and --rate from 1 to 100000")
+	case c.nodes < 3 || !slices.Contains([]int{0, 3, 5}, c.replicas):
+		return errors.New("only a replicated cluster survives faults: give 3 nodes or more, and 3 or 5 replicas")
+	case c.lease < time.Second || c.deleteDelay < time.Millisecond || c.deleteDelay > maxDeleteDelay:
+		return fmt.Errorf("--lease must be 1s or more, and --delete-delay from 1ms to %v", maxDeleteDelay)
+	case c.periods != "" && !c.external() && c.judge == "":
+		return errors.New("--faults lists faults from outside, so it needs --cluster or --judge")
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package chaos
+
+import (
+	"bytes"
+	"encoding/xml"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/check"
+)
+
+// A tap stands between the coordinators and the store, and records what they ask to delete.
+type tap struct {
+	endpoint string
+	server   *http.Server
+	proxy    *httputil.ReverseProxy
+	history  *recorder
+	// While lying is set, requests are carried out and then reported as failed.
+	lying atomic.Bool
+}
+
+func openTap(store string, history *recorder) (*tap, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	t := &tap{endpoint: "http://" + listener.Addr().String(), history: history}
+	t.proxy = &httputil.ReverseProxy{
+		// The Host header is signed, so it stays as it is.
+		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", store },
+		Transport:    &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Second, DisableCompression: true},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusServiceUnavailable) },
+		ModifyResponse: func(*http.Response) error {
+			if t.lying.Load() {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		},
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
+	t.server = &http.Server{Handler: t, ReadHeaderTimeout: patience}
+	go func() { _ = t.server.Serve(listener) }() // It returns at close.
+	return t, nil
+}
+
+func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var request struct {
+		Paths []string `xml:"Object>Key"`
+	}
+	switch query := r.URL.Query(); {
+	case r.Method == http.MethodPost && query.Has("delete"):
+		body, err := io.ReadAll(r.Body)
+		if err == nil {
+			err = xml.Unmarshal(body, &request)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	case r.Method == http.MethodDelete && !query.Has("uploadId"):
+		_, path, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		request.Paths = []string{path}
+	}
+	sent := t.history.now()
+	for _, path := range request.Paths {
+		t.history.object(sent, check.Access_ACCESS_DELETE, path, nil)
+	}
+	t.proxy.ServeHTTP(w, r)
+}
+
+func (t *tap) close() error { return t.server.Close() }

@@ -1,0 +1,291 @@
+package compat
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+var redescribe = flag.Bool("redescribe", false, "rewrite the descriptions, after a change of wording or a new field; read the diff")
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eachFixture(t *testing.T, test func(t *testing.T, fixture string)) {
+	fixtures, err := filepath.Glob("testdata/*")
+	if err != nil || len(fixtures) == 0 {
+		t.Fatal("found no fixture", err)
+	}
+	for _, fixture := range fixtures {
+		t.Run(filepath.Base(fixture), func(t *testing.T) { test(t, fixture) })
+	}
+}
+
+func TestOldDataFoldersHoldWhatTheyDid(t *testing.T) {
+	eachFixture(t, func(t *testing.T, fixture string) {
+		folder, err := logstore.Open(vfs.Default, copyOfData(t, fixture))
+		must(t, err)
+		defer folder.Close()
+		identity, err := folder.Identity()
+		must(t, err)
+		expect(t, fixture, "member", line("member", identity))
+		for shard := range identity.Genesis.Shards {
+			boot := bootOf(t, folder, shard)
+			snapshot := replay(t, folder, shard, replica.Boot{State: boot.State})
+			expect(t, fixture, fmt.Sprint("snapshot-", shard), line("log", boot.State)+describe(t, snapshot))
+			expect(t, fixture, fmt.Sprint("shard-", shard), describe(t, replay(t, folder, shard, boot)))
+		}
+	})
+}
+
+func TestANodeServesAnOldDataFolder(t *testing.T) {
+	eachFixture(t, func(t *testing.T, fixture string) {
+		n := openNode(t, copyOfData(t, fixture))
+		for shard := range n.Genesis().Shards {
+			var got string
+			read(t, n, shard, func(c *catalog.Catalog) { got = describeTables(c) })
+			want, err := os.ReadFile(filepath.Join(fixture, fmt.Sprint("shard-", shard, ".txt")))
+			must(t, err)
+			if !strings.HasPrefix(string(want), got+"settings ") {
+				t.Errorf("shard %d serves other tables:\n%s", shard, got)
+			}
+		}
+	})
+}
+
+func TestOldBackupsHoldWhatTheyDidAndRestore(t *testing.T) {
+	eachFixture(t, func(t *testing.T, fixture string) {
+		settings := &tampv1.Settings{Store: oldStore(t, fixture)}
+		vault, err := backup.Open(settings)
+		must(t, err)
+		defer vault.Close()
+		list, err := vault.List(t.Context())
+		if err != nil || len(list) != 1 || !list[0].Complete() || !list[0].Exported || len(list[0].RestoredAs) != 1 {
+			t.Fatal(list, err)
+		}
+		seed := backup.Seed(t.Context(), &tampv1.Genesis{
+			ClusterId: 1, Incarnation: 1, Shards: list[0].Shards, Settings: settings, RestoredFrom: list[0].ID.String(),
+		})
+		for shard := range list[0].Shards {
+			c, err := vault.Load(t.Context(), list[0], shard)
+			must(t, err)
+			runs := describeRuns(c)
+			compare(t, filepath.Join(fixture, fmt.Sprint("shard-", shard, ".txt")), describe(t, c))
+
+			state, err := seed(shard)
+			must(t, err)
+			var saved bytes.Buffer
+			_, err = state.WriteTo(&saved)
+			must(t, err)
+			c, err = catalog.Load(&saved)
+			must(t, err)
+			if got := describeRuns(c); got != runs {
+				t.Errorf("shard %d is restored with other runs:\n%s", shard, got)
+			}
+		}
+	})
+}
+
+func copyOfData(t *testing.T, fixture string) string {
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(filepath.Join(fixture, "data"))))
+	return dir
+}
+
+// openNode runs no collector, so nothing calls the store that the settings name.
+func openNode(t *testing.T, dir string) *node.Node {
+	n, err := node.Open(node.Config{DataDir: dir, MarkerDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	t.Cleanup(func() { must(t, n.Close()) })
+	return n
+}
+
+func read(t *testing.T, n *node.Node, shard uint32, f func(*catalog.Catalog)) {
+	for deadline := time.Now().Add(time.Minute); n.Read(t.Context(), shard, f) != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("shard %d serves no read: %v", shard, n.Status())
+		}
+	}
+}
+
+func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
+	log, boot, err := folder.OpenLog(shard)
+	must(t, err)
+	must(t, log.Close())
+	return boot
+}
+
+func decode(t *testing.T, log []*wire.LogEntry) (entries []*wire.Entry) {
+	for _, e := range log {
+		if len(e.Data) > 0 {
+			entry := &wire.Entry{}
+			must(t, entry.UnmarshalVT(e.Data[1:]))
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func replay(t *testing.T, folder *logstore.Folder, shard uint32, boot replica.Boot) *catalog.Catalog {
+	loaded, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return catalog.Load(r) })
+	must(t, err)
+	c, _ := loaded.(*catalog.Catalog)
+	for _, entry := range decode(t, boot.Entries) {
+		c.Apply(entry)
+	}
+	return c
+}
+
+func expect(t *testing.T, fixture, name, got string) {
+	t.Helper()
+	path := filepath.Join(fixture, name+".txt")
+	if *redescribe {
+		must(t, os.WriteFile(path, []byte(got), 0o600))
+	}
+	compare(t, path, got)
+}
+
+func compare(t *testing.T, path, got string) {
+	t.Helper()
+	want, err := os.ReadFile(path)
+	must(t, err)
+	gotLines, wantLines := strings.Split(got, "\n"), strings.Split(string(want), "\n")
+	for i := range min(len(gotLines), len(wantLines)) {
+		if gotLines[i] != wantLines[i] {
+			t.Fatalf("%s:%d:\n got %s\nwant %s", path, i+1, gotLines[i], wantLines[i])
+		}
+	}
+}
+
+// line uses encoding/json, whose output is stable, and leaves out a new field while it is unset.
+func line(what string, values ...any) string {
+	for _, value := range values {
+		text, err := json.Marshal(value)
+		if err != nil {
+			panic(err)
+		}
+		what += " " + string(text)
+	}
+	return what + "\n"
+}
+
+func describeRuns(c *catalog.Catalog) (out string) {
+	for table := range c.TablesAfter(0) {
+		table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+			out += line("run", table.ID(), run)
+			return true
+		})
+	}
+	return out
+}
+
+// describeTables gives what the passing of time does not change.
+func describeTables(c *catalog.Catalog) (out string) {
+	for table := range c.TablesAfter(0) {
+		out += line("table", table.ID(), table.Spec(), table.Retention(), slices.Collect(table.Image().Sequences))
+	}
+	return out + describeRuns(c)
+}
+
+// describe uses the catalog up: what no reader is shown, it finds out by applying commands.
+func describe(t *testing.T, c *catalog.Catalog) string {
+	must(t, c.Check())
+	status := &tampv1.ShardStatus{}
+	c.Describe(status)
+	out := describeTables(c) + line("settings", c.Settings()) + line("credentials", c.Credentials()) +
+		line("backups", c.Backups()) + line("status", status) + line("time", c.TimeMs(), c.Incarnation())
+	for table := range c.TablesAfter(0) {
+		var forced []uint64
+		for run := range table.Runs {
+			if table.Forced(run.Place) {
+				forced = append(forced, run.Position)
+			}
+		}
+		out += line("hashes", hashes(c, table)...) + line("info", table.Info()) + line("forced", forced) + line("known", slices.Sorted(table.Known))
+	}
+	for table := range c.WithUnneeded(0) {
+		out += line("unneeded", slices.Collect(table.Image().Unneeded(1<<20)))
+	}
+	jobs, _ := c.Jobs(nil, nil, 100)
+	for job := range jobs {
+		out += line("job", job)
+	}
+	for _, job := range c.WaitingJobs() {
+		out += line("trouble", job.ID, job.Trouble)
+	}
+	for _, garbage := range c.HeldGarbage() {
+		out += line("held", garbage.Table(), slices.Collect(garbage.Held))
+	}
+	return out + probe(c)
+}
+
+// hashes gives what must be worked out as it was when the table was stored: its shard, and how a repeated
+// commit or import of each run is recognised.
+func hashes(c *catalog.Catalog, table *catalog.Table) []any {
+	name := table.Spec().GetName()
+	out := []any{catalog.ShardOf(name, shards)}
+	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		run = &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files}
+		if strings.HasPrefix(run.Files[0].Path, "old/") {
+			out = append(out, c.JudgeImport(&tampv1.ImportRequest{Table: name, Id: table.ID(), Runs: []*tampv1.Run{run}}).GetPresent())
+		} else {
+			object, _ := catalog.ParsePath("tamp", run.Files[0].Path)
+			token := &tampv1.Token{Incarnation: object.Incarnation, Shard: c.Shard(), Counter: object.Counter}
+			out = append(out, catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}}).Fingerprint)
+		}
+		return true
+	})
+	return out
+}
+
+func probe(c *catalog.Catalog) (out string) {
+	apply := func(timeMs int64, cmd *wire.Command) *wire.Outcome {
+		return c.Apply(&wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}})[0]
+	}
+	later := c.TimeMs() + 2*leaseMs
+	out += line("open leases", c.Overdue(later))
+	next := apply(0, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "probe", Format: "f"}}}})
+	pin := apply(0, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "probe"}}}).GetLease().GetToken()
+	out += line("next", next.GetTable().GetId(), pin)
+	for counter := uint64(1); counter < pin.GetCounter(); counter++ {
+		token := &tampv1.Token{Incarnation: c.Incarnation(), Shard: c.Shard(), Counter: counter}
+		renewed := apply(0, &wire.Command{Owner: owner, Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: token}}})
+		out += line("token", counter, renewed.GetVerdict().GetKind().String(), renewed.GetVerdict().GetVersion())
+	}
+	for _, round := range []string{"a", "b"} {
+		for shard := range shards {
+			reserve := &wire.ReservePaths{Table: next.GetTable().GetId(), Paths: []string{oldPath(round, shard, 0)}}
+			out += line("imported", reserve.Paths, c.JudgeReservation(reserve).GetRefusal() != nil)
+		}
+	}
+	for _, counter := range c.Overdue(later) {
+		apply(later, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
+	}
+	for _, garbage := range c.DueGarbage(100) {
+		out += line("garbage", garbage.Table(), slices.Collect(garbage.Due))
+	}
+	return out
+}

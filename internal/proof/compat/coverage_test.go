@@ -1,0 +1,137 @@
+package compat
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+var leftOut = []protoreflect.FullName{
+	// These never reach a disk, or change nothing there.
+	"tamp.wire.Command.claim", "tamp.v1.CredentialList.from_copies", "tamp.v1.ImportRequest.dry_run", "tamp.v1.FileRemoval.dry_run",
+	// A member in these states serves nothing until it has recovered.
+	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
+	// It is 0 for the first 512 tokens.
+	"tamp.wire.SavedVerdicts.number",
+}
+
+// A new field or enum value of a stored message fails here, until a fixture has it.
+func TestTheFixturesHaveEveryStoredField(t *testing.T) {
+	fixtures, err := filepath.Glob("testdata/*")
+	must(t, err)
+	c := coverage{}
+	for _, fixture := range fixtures {
+		folder, err := logstore.Open(vfs.Default, copyOfData(t, fixture))
+		must(t, err)
+		identity, err := folder.Identity()
+		must(t, err)
+		c.add(identity.ProtoReflect())
+		for shard := range identity.Genesis.Shards {
+			boot := bootOf(t, folder, shard)
+			c.add(boot.State.ProtoReflect())
+			for _, entry := range decode(t, boot.Entries) {
+				c.add(entry.ProtoReflect())
+			}
+			snapshot, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return io.ReadAll(r) })
+			must(t, err)
+			data, _ := snapshot.([]byte)
+			c.addSnapshot(t, data)
+		}
+		must(t, folder.Close())
+	}
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		if !c[name] {
+			t.Errorf("no fixture has %s: add it to the script and write a new fixture, or say in leftOut why none can", name)
+		}
+	}
+}
+
+// A coverage has the fields and enum values that could have been set, and says which were.
+type coverage map[protoreflect.FullName]bool
+
+func (c coverage) note(d protoreflect.Descriptor, set bool) {
+	c[d.FullName()] = c[d.FullName()] || set || slices.Contains(leftOut, d.FullName())
+}
+
+func (c coverage) add(m protoreflect.Message) {
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		c.note(fields.Get(i), m.Has(fields.Get(i)))
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if !field.IsList() {
+			c.addValue(field, value)
+			return true
+		}
+		for i := range value.List().Len() {
+			c.addValue(field, value.List().Get(i))
+		}
+		return true
+	})
+}
+
+func (c coverage) addValue(field protoreflect.FieldDescriptor, value protoreflect.Value) {
+	if field.Message() != nil {
+		c.add(value.Message())
+	} else if field.Enum() != nil {
+		values := field.Enum().Values()
+		for i := range values.Len() {
+			// Zero is stored as nothing.
+			c.note(values.Get(i), values.Get(i).Number() == 0 || values.Get(i).Number() == value.Enum())
+		}
+	}
+}
+
+// addSnapshot follows the layout of wire/snapshot.proto. Each packed section has a count in a header, or is always there.
+func (c coverage) addSnapshot(t *testing.T, data []byte) {
+	r := bufio.NewReader(bytes.NewReader(data))
+	number := func() uint64 {
+		n, err := binary.ReadUvarint(r)
+		must(t, err)
+		return n
+	}
+	item := func() []byte {
+		b := make([]byte, number())
+		_, err := io.ReadFull(r, b)
+		must(t, err)
+		return b
+	}
+	messages := func(n uint64, m proto.Message) {
+		for range n {
+			must(t, proto.Unmarshal(item(), m))
+			c.add(m.ProtoReflect())
+		}
+	}
+	skipPacked := func() {
+		for len(item()) > 0 {
+			continue
+		}
+	}
+	number() // The version.
+	header, table := &wire.CatalogHeader{}, &wire.TableHeader{}
+	messages(1, header)
+	for range header.Tables {
+		messages(1, table)
+		skipPacked()
+		skipPacked()
+		if table.ImportedRuns > 0 {
+			skipPacked()
+		}
+		messages(table.Kept, &wire.KeptRuns{})
+	}
+	messages(header.Jobs, &wire.SavedJob{})
+	messages(header.Leases, &wire.SavedLease{})
+	messages(header.VerdictPages, &wire.SavedVerdicts{})
+}

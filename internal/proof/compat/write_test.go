@@ -1,0 +1,133 @@
+package compat
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+var write = flag.String("write", "", "add a fixture of this name; then run the tests with -redescribe")
+
+const (
+	cluster = 0x0123456789abcdef
+	shards  = uint32(2)
+	owner   = 7
+	leaseMs = 3_600_000
+	wallMs  = 1_800_000_000_000
+)
+
+// The first byte of a log entry.
+const (
+	commandsEntry = 1
+	overrideEntry = 2
+)
+
+// Without -write, this shows that a fixture can still be made.
+func TestWriteAFixture(t *testing.T) {
+	fixture := t.TempDir()
+	if *write != "" {
+		fixture = filepath.Join("testdata", *write)
+		must(t, os.Mkdir(fixture, 0o700))
+	}
+	data := filepath.Join(fixture, "data")
+	identity := writeSnapshots(t, data)
+	folder, err := logstore.Open(vfs.Default, data)
+	must(t, err)
+	defer folder.Close()
+	identity.Moves = []*wire.Move{{Member: 1, Address: "moved.invalid:7400", Number: 1}}
+	must(t, folder.UpdateIdentity(identity))
+
+	id := backup.ID{Cluster: cluster, Number: wallMs + 1000}
+	prefix := "tamp/backups/" + id.String() + "/"
+	objects := map[string][]byte{}
+	for _, mark := range []string{"complete", "exported", "restored-fedcba9876543210"} {
+		objects[prefix+mark] = []byte(id.String() + "\n")
+	}
+	for shard := range shards {
+		c := writeLog(t, folder, data, shard, id.Number)
+		var part, framed bytes.Buffer
+		_, err = protodelim.MarshalTo(&part, &wire.BackupHeader{Cluster: id.Cluster, Number: id.Number, Shard: shard, Shards: shards})
+		must(t, err)
+		_, err = c.FrozenForBackup().WriteTo(&part)
+		must(t, err)
+		must(t, logstore.WriteFramed(&framed, "TAMPBACK", &part))
+		objects[fmt.Sprintf("%sshard-%d-of-%d", prefix, shard, shards)] = framed.Bytes()
+	}
+	writeStore(t, fixture, objects)
+	writeKeys(t, fixture)
+}
+
+// writeSnapshots has a node start from the script's first round.
+func writeSnapshots(t *testing.T, data string) *wire.Identity {
+	genesis := &tampv1.Genesis{
+		ClusterId: cluster, Incarnation: 0xa1, Shards: shards, Replicas: 1,
+		Members:      []*tampv1.Member{{Id: 1, Name: "n1", Address: "n1.invalid:7400"}},
+		RestoredFrom: backup.ID{Cluster: 1, Number: 1}.String(), KeepCredentials: true,
+		Settings: &tampv1.Settings{
+			LeaseMs: leaseMs, MaxPinMs: leaseMs, NoProgressMs: leaseMs, DeleteDelayMs: 1000,
+			Store: &tampv1.Store{Endpoint: "https://s3.invalid", Region: "eu-west-1", Bucket: "tamp"},
+		},
+	}
+	n := openNode(t, data)
+	must(t, n.InitFrom(genesis, 1, func(shard uint32) (io.WriterTo, error) {
+		s := &script{t: t, Catalog: catalog.New(shard, genesis.Incarnation, genesis.Settings)}
+		s.run("a", 0xa2, wallMs)
+		return s.Freeze(), nil
+	}))
+	for shard := range shards {
+		read(t, n, shard, func(*catalog.Catalog) {})
+	}
+	must(t, n.Close())
+	return &wire.Identity{Genesis: genesis, Id: 1}
+}
+
+// writeLog appends the script's second round. Shard 0 is left as a stop leaves it. Shard 1 is left as a
+// crash does, and its snapshot is one that followed an override.
+func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, backupNumber uint64) *catalog.Catalog {
+	log, boot, err := folder.OpenLog(shard)
+	must(t, err)
+	s := &script{t: t, Catalog: replay(t, folder, shard, boot)}
+	s.run("b", 0xa3, backupNumber)
+	w := &replica.Write{State: boot.State}
+	state := w.State
+	state.Term++
+	state.Commit = state.Snapshot.Index + uint64(len(boot.Entries))
+	if shard == 1 {
+		state.Term, w.DropThrough = recovery.OverrideTerm(state.Term, 0), state.Commit
+		state.Snapshot.Index, state.Snapshot.Term, state.Snapshot.Era = state.Commit, state.Term, recovery.Era(state.Term)
+	}
+	for _, entry := range s.entries {
+		kind := byte(commandsEntry)
+		if entry.Commands[0].GetReincarnate() != nil {
+			kind, state.Term = overrideEntry, recovery.OverrideTerm(state.Term, 0)
+		}
+		encoded, err := entry.MarshalVT()
+		must(t, err)
+		state.Commit++
+		w.Entries = append(w.Entries, &wire.LogEntry{Index: state.Commit, Term: state.Term, Data: append([]byte{kind}, encoded...)})
+	}
+	must(t, log.Write(w))
+	dir, unclosed := filepath.Join(data, fmt.Sprint("shard-", shard), "log"), t.TempDir()
+	must(t, os.CopyFS(unclosed, os.DirFS(dir)))
+	must(t, log.Close())
+	if shard == 1 {
+		must(t, os.RemoveAll(dir))
+		must(t, os.CopyFS(dir, os.DirFS(unclosed)))
+	}
+	return s.Catalog
+}

@@ -1,0 +1,289 @@
+// Package scripted gives tests of the client and the worker fake nodes, whose every answer the test chooses.
+// They speak real gRPC over pipes in memory, so a test can run in a synctest bubble and assert exact times.
+package scripted
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Cluster is a set of fake nodes. They answer pings, and pass every other frame to the test.
+type Cluster struct {
+	Nodes []*Node
+	// BytesPerSecond slows what each connection carries, both ways, unless it is 0.
+	BytesPerSecond atomic.Int64
+
+	t      testing.TB
+	frames chan Frame
+}
+
+// Node is one fake node. Set its functions before the client calls them.
+type Node struct {
+	tampv1.UnimplementedTampServer
+	Address string
+	// Silent makes the node say nothing, with its connections open. Elsewhere makes it say that.
+	Silent, Elsewhere atomic.Bool
+	// Sessions counts the streams that it has been asked to open.
+	Sessions atomic.Int64
+	// Reject, if set, ends each session.
+	Reject error
+	// State is its status. Init stores the genesis there.
+	State atomic.Pointer[tampv1.NodeStatus]
+	List  func(grpc.ServerStreamingServer[tampv1.Listing]) error
+	// Table answers GetTable and DropTable.
+	Table func(context.Context) (*tampv1.Table, error)
+
+	cluster  *Cluster
+	server   *grpc.Server
+	listener *bufconn.Listener
+}
+
+// Frame is a request that has calls.
+type Frame struct {
+	Node    *Node
+	Session uint64
+	Calls   []*tampv1.Call
+	send    func(*tampv1.SessionResponse)
+}
+
+// New starts nodes, which stop with the test.
+func New(t testing.TB, nodes int) *Cluster {
+	c := &Cluster{t: t, frames: make(chan Frame, 1<<12)}
+	for i := range nodes {
+		n := &Node{Address: fmt.Sprintf("node%d", i), cluster: c, listener: bufconn.Listen(16 << 10)}
+		n.State.Store(&tampv1.NodeStatus{Ready: true})
+		n.server = grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
+		tampv1.RegisterTampServer(n.server, n)
+		go func() { _ = n.server.Serve(n.listener) }()
+		t.Cleanup(n.Kill)
+		c.Nodes = append(c.Nodes, n)
+	}
+	return c
+}
+
+// Config starts a client on the first node.
+func (c *Cluster) Config() client.Config {
+	config := client.Config{InOrder: true}
+	byAddress := map[string]*Node{}
+	for _, n := range c.Nodes {
+		config.Addresses = append(config.Addresses, n.Address)
+		byAddress[n.Address] = n
+	}
+	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := byAddress[address].listener.DialContext(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return slowConn{conn, &c.BytesPerSecond}, nil
+	})}
+	return config
+}
+
+// Client returns a client, which is closed with the test.
+func (c *Cluster) Client(changes ...func(*client.Config)) *client.Client {
+	config := c.Config()
+	for _, change := range changes {
+		change(&config)
+	}
+	cl, err := client.New(config)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() {
+		c.BytesPerSecond.Store(0)
+		_ = cl.Close()
+		time.Sleep(time.Minute) // Lets slow transfers end inside the bubble.
+	})
+	return cl
+}
+
+// Within returns the next frame, if one comes in time.
+func (c *Cluster) Within(d time.Duration) (Frame, bool) {
+	select {
+	case frame := <-c.frames:
+		return frame, true
+	case <-time.After(d):
+		return Frame{}, false
+	}
+}
+
+// Expect returns the next frame, whose calls must be of these kinds: "commit poll", say.
+func (c *Cluster) Expect(kinds string) Frame {
+	c.t.Helper()
+	frame, ok := c.Within(5 * time.Minute)
+	if !ok || frame.Kinds() != kinds {
+		c.t.Fatalf("the client sent %q, want %q", frame.Kinds(), kinds)
+	}
+	return frame
+}
+
+// Quiet fails the test if a frame comes within d.
+func (c *Cluster) Quiet(d time.Duration) {
+	c.t.Helper()
+	if frame, ok := c.Within(d); ok {
+		c.t.Fatalf("the client sent %v, want nothing", frame.Calls)
+	}
+}
+
+// Kinds names the frame's calls.
+func (f Frame) Kinds() (kinds string) {
+	for i, call := range f.Calls {
+		if i > 0 {
+			kinds += " "
+		}
+		m := call.ProtoReflect()
+		kinds += string(m.WhichOneof(m.Descriptor().Oneofs().Get(0)).Name())
+	}
+	return kinds
+}
+
+// Answer answers the frame's first calls in one response. A nil answer skips its call.
+func (f Frame) Answer(answers ...*tampv1.Answer) {
+	response := &tampv1.SessionResponse{}
+	for i, answer := range answers {
+		if answer != nil {
+			answer.Id = f.Calls[i].GetId()
+			response.Answers = append(response.Answers, answer)
+		}
+	}
+	f.send(response)
+}
+
+// Grant is a lease of 9 s on a job of the format "text", with one input of 5 bytes named "in".
+func Grant(counter uint64) *tampv1.Answer {
+	return &tampv1.Answer{Lease: &tampv1.Lease{
+		Token: &tampv1.Token{Counter: counter}, TableId: 1, DurationMs: 9000, Prefix: fmt.Sprintf("t/%d-", counter),
+		Table: &tampv1.TableSpec{Name: "t", Format: "text"},
+		Job:   &tampv1.Job{Id: counter, Inputs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "in", Bytes: 5}}}}},
+	}}
+}
+
+// Verdict is an answer with a verdict at version 7.
+func Verdict(kind tampv1.VerdictKind) *tampv1.Answer {
+	return &tampv1.Answer{Verdict: &tampv1.Verdict{Kind: kind, Version: 7, Reason: "scripted"}}
+}
+
+// Refusal is an answer with a refusal, and a time to retry of 2 s.
+func Refusal(code tampv1.RefusalCode) *tampv1.Answer {
+	return &tampv1.Answer{Refusal: &tampv1.Refusal{Code: code, Reason: "scripted", RetryAfterMs: 2000}}
+}
+
+// Kill breaks the node's connections and refuses new ones.
+func (n *Node) Kill() { n.server.Stop() }
+
+// Session implements [tampv1.TampServer].
+func (n *Node) Session(stream grpc.BidiStreamingServer[tampv1.SessionRequest, tampv1.SessionResponse]) error {
+	n.Sessions.Add(1)
+	if n.Reject != nil {
+		return n.Reject
+	}
+	// A channel, because a bubble's clock stops while a goroutine waits for a mutex.
+	responses := make(chan *tampv1.SessionResponse, 1<<12)
+	ended := make(chan struct{})
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer close(ended)
+	sender.Go(func() {
+		for {
+			select {
+			case response := <-responses:
+				_ = stream.Send(response)
+			case <-ended:
+				return
+			}
+		}
+	})
+	send := func(response *tampv1.SessionResponse) {
+		if !n.Silent.Load() {
+			response.Elsewhere = n.Elsewhere.Load()
+			responses <- response
+		}
+	}
+	var session uint64
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		session |= request.GetSession()
+		if len(request.GetCalls()) == 0 {
+			send(&tampv1.SessionResponse{})
+		} else {
+			n.cluster.frames <- Frame{n, session, request.GetCalls(), send}
+		}
+	}
+}
+
+func (n *Node) hush(ctx context.Context) error {
+	if n.Silent.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// Status implements [tampv1.TampServer].
+func (n *Node) Status(ctx context.Context, _ *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
+	return n.State.Load(), n.hush(ctx)
+}
+
+// Init implements [tampv1.TampServer].
+func (n *Node) Init(_ context.Context, request *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
+	n.State.Store(&tampv1.NodeStatus{Genesis: request.GetGenesis(), Id: request.GetId()})
+	return n.State.Load(), nil
+}
+
+// ListFiles implements [tampv1.TampServer].
+func (n *Node) ListFiles(_ *tampv1.ListFilesRequest, stream grpc.ServerStreamingServer[tampv1.Listing]) error {
+	if err := n.hush(stream.Context()); err != nil {
+		return err
+	}
+	return n.List(stream)
+}
+
+// GetTable implements [tampv1.TampServer].
+func (n *Node) GetTable(ctx context.Context, _ *tampv1.GetTableRequest) (*tampv1.GetTableResponse, error) {
+	table, err := n.DropTable(ctx, nil)
+	return &tampv1.GetTableResponse{Table: table}, err
+}
+
+// DropTable implements [tampv1.TampServer].
+func (n *Node) DropTable(ctx context.Context, _ *tampv1.DropTableRequest) (*tampv1.Table, error) {
+	if err := n.hush(ctx); err != nil {
+		return nil, err
+	}
+	return n.Table(ctx)
+}
+
+type slowConn struct {
+	net.Conn
+	rate *atomic.Int64
+}
+
+func (c slowConn) carry(bytes int) {
+	if rate := c.rate.Load(); rate > 0 {
+		time.Sleep(time.Duration(int64(bytes) * int64(time.Second) / rate))
+	}
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.carry(n)
+	return n, err
+}
+
+func (c slowConn) Write(p []byte) (int, error) {
+	c.carry(len(p))
+	return c.Conn.Write(p)
+}

@@ -1,0 +1,283 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+const (
+	// With a delete delay up to this, burst waits for the garbage to go.
+	shortDeleteDelay = time.Minute
+	orphanWait       = 3 * time.Minute
+	// The store alone is timed on this many jobs at most.
+	probeJobs = 15_000
+	// storeWidth is how many untimed requests the lab sends to the store at once.
+	storeWidth = 128
+)
+
+var errStray = errors.New("the store holds objects that are not live")
+
+var burst = scenario{
+	name:      "burst",
+	about:     "A backfill of real files: each cell gets its runs, and worker processes merge them.",
+	realFiles: true,
+	defaults:  func(c *config) { c.jobs, c.workerProcesses, c.rows = 40_000, 60, 100 },
+	flags:     func(c *config, f *flag.FlagSet) { f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file") },
+	check: func(c *config) error {
+		if c.rows < 1 {
+			return errors.New("--rows must be above 0")
+		}
+		return needsJobs(c)
+	},
+	run: runBurst,
+}
+
+type burstReport struct {
+	StoreJobsPerS float64 `json:"store_jobs_per_s"`
+	RowsChecked   uint64  `json:"rows_checked"`
+	// These are set if the delete delay is short.
+	StoreExact bool    `json:"store_exact,omitempty"`
+	CollectS   float64 `json:"collect_s,omitempty"`
+}
+
+// A backfill is the real files of a burst.
+type backfill struct {
+	*bench
+	store *s3store.Store
+	// uploads is by job.
+	uploads []upload
+}
+
+// An upload is one cell's runs, in the store but not yet committed.
+type upload struct {
+	table   *table
+	window  int64
+	runs    []*tampv1.Run
+	ingests []*client.Ingest
+}
+
+// sstables is that format under a run's own name, so that only the run's workers get its jobs.
+type sstables string
+
+func (s sstables) Name() string { return string(s) }
+
+func (sstables) Codec(table *tampv1.TableSpec) (format.Codec, error) {
+	return sstable.Format.Codec(table)
+}
+
+func openStore(config *tampv1.Store, keys local.Credentials) (*s3store.Store, error) {
+	if keys == (local.Credentials{}) {
+		return s3store.Open(config)
+	}
+	return s3store.Open(config, s3store.WithKeys(keys.AccessKey, keys.SecretKey))
+}
+
+func runBurst(ctx context.Context, b *bench) error {
+	store, err := openStore(b.cluster.settings.GetStore(), b.cluster.credentials)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	f := &backfill{bench: b, store: store, uploads: make([]upload, b.jobs)}
+	for i := range f.uploads {
+		t := b.tableOf(i)
+		f.uploads[i] = upload{table: t, window: t.cells.Add(1) - 1}
+	}
+	for _, t := range b.tables {
+		t.cells.Store(0) // Readers follow the cells as they are committed.
+	}
+	b.sayf("uploading %d files", b.jobs*b.fanIn)
+	if err := parallel(ctx, storeWidth, b.jobs, f.upload); err != nil {
+		return err
+	}
+	r := &burstReport{}
+	b.report.burstReport = r
+	b.sayf("timing the store alone")
+	var probes []string
+	if r.StoreJobsPerS, probes, err = f.probeStore(ctx); err != nil {
+		return fmt.Errorf("time the store alone: %w", err)
+	}
+	b.sayf("the store alone did %.0f jobs a second", r.StoreJobsPerS)
+	if err := b.measure(ctx, load{feed: f.feed}); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	// Deleting these earlier would slow the timed part: ext4 may step over every newly freed inode to make a file.
+	for name, err := range store.Delete(ctx, probes) {
+		return fmt.Errorf("delete %s: %w", name, err)
+	}
+	if delay := time.Duration(b.cluster.settings.GetDeleteDelayMs()) * time.Millisecond; delay <= shortDeleteDelay {
+		b.sayf("waiting for the collector")
+		if err := f.awaitCollector(ctx); err != nil {
+			return err
+		}
+		r.CollectS = round(b.tally.quietFor().Seconds())
+		// The outputs of an attempt that did not commit go with a later sweep.
+		err := f.checkStore(ctx)
+		for errors.Is(err, errStray) && b.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
+			err = f.checkStore(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		r.StoreExact = true
+	}
+	b.sayf("checking every row")
+	r.RowsChecked, err = f.checkRows(ctx)
+	return err
+}
+
+// upload writes the ith job's inputs. Their leases are renewed until they commit.
+func (f *backfill) upload(ctx context.Context, i int) error {
+	u := &f.uploads[i]
+	for first := 0; first < f.fanIn; first += f.runsPerIngest {
+		ingest, err := f.cluster.client(i).BeginIngest(ctx, u.table.name)
+		if err != nil {
+			return fmt.Errorf("begin an ingest into %s: %w", u.table.name, err)
+		}
+		u.ingests = append(u.ingests, ingest)
+		if err := f.writeRuns(ctx, u, ingest, min(first+f.runsPerIngest, f.fanIn)); err != nil {
+			return fmt.Errorf("upload to %s: %w", ingest.GetPrefix(), err)
+		}
+	}
+	return nil
+}
+
+// writeRuns brings an upload up to n runs.
+func (f *backfill) writeRuns(ctx context.Context, u *upload, ingest *client.Ingest, n int) error {
+	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstables(f.name))
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	for len(u.runs) < n {
+		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, len(u.runs)))
+		if err != nil {
+			return err
+		}
+		u.runs = append(u.runs, &tampv1.Run{Window: u.window, Files: files})
+	}
+	return nil
+}
+
+func (f *backfill) feed(ctx context.Context, i int, due time.Time) error {
+	u := &f.uploads[i]
+	raise(&u.table.cells, u.window+1)
+	return f.inIngests(due, func(first, n int, due time.Time) error {
+		stamp(u.runs[first+n-1], due)
+		return f.commitIngest(ctx, u.table, u.ingests[first/f.runsPerIngest], u.runs[first:first+n])
+	})
+}
+
+// probeStore returns the jobs a second that the store serves with nothing else to do: from as many slots,
+// it gets each input and puts one object about the size of the output, in the same folder. Those are left in written.
+func (f *backfill) probeStore(ctx context.Context) (jobsPerS float64, written []string, err error) {
+	uploads := f.uploads[:min(len(f.uploads), probeJobs)]
+	var inputBytes uint64
+	for _, run := range uploads[0].runs {
+		inputBytes += run.GetFiles()[0].GetBytes()
+	}
+	kept := len(f.survivors(uploads[0].table, uploads[0].window))
+	output := make([]byte, int(inputBytes)*kept/(f.rows*f.fanIn)+1)
+	rand.Read(output)
+
+	written = make([]string, len(uploads))
+	began := time.Now()
+	err = parallel(ctx, f.slots, len(uploads), func(ctx context.Context, i int) error {
+		for _, run := range uploads[i].runs {
+			if err := f.fetch(ctx, run.GetFiles()[0]); err != nil {
+				return err
+			}
+		}
+		written[i] = uploads[i].ingests[0].Path("probe")
+		return f.store.Put(ctx, written[i], bytes.NewReader(output), int64(len(output)))
+	})
+	return ratio(len(uploads), time.Since(began).Seconds()), written, err
+}
+
+func (f *backfill) fetch(ctx context.Context, file *tampv1.File) error {
+	body, err := f.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(io.Discard, body)
+	return err
+}
+
+func (f *backfill) awaitCollector(ctx context.Context) error {
+	for _, t := range f.tables {
+		err := await(ctx, func() (bool, error) {
+			info, err := f.cluster.client(0).GetTable(ctx, t.name)
+			if info.GetHeldFiles() > 0 {
+				return false, errors.New("the collector finds outputs missing from the store")
+			}
+			return info.GetGarbageFiles() == 0, err
+		})
+		if err != nil {
+			return fmt.Errorf("wait for the garbage of %s to go: %w", t.name, err)
+		}
+	}
+	return nil
+}
+
+// checkStore requires the store to hold the live files, at their sizes, and nothing else.
+func (f *backfill) checkStore(ctx context.Context) error {
+	// A running cluster may serve others too, so only the folders of this run's tables are judged there.
+	folders := map[string]bool{"": true}
+	if f.cluster.local == nil {
+		clear(folders)
+		for _, u := range f.uploads {
+			folders[path.Dir(u.ingests[0].GetPrefix())+"/"] = true
+		}
+	}
+	live := map[string]uint64{}
+	for _, t := range f.tables {
+		listing, err := f.cluster.client(0).List(ctx, &tampv1.ListFilesRequest{Table: t.name})
+		if err != nil {
+			return err
+		}
+		for _, run := range listing.GetRuns() {
+			for _, file := range run.GetFiles() {
+				live[file.GetPath()] = file.GetBytes()
+			}
+		}
+	}
+	var stray []string
+	for folder := range folders {
+		err := f.store.Walk(ctx, folder, func(object s3store.Entry) {
+			if size, ok := live[object.Path]; !ok {
+				stray = append(stray, object.Path)
+			} else if size == uint64(object.Bytes) {
+				delete(live, object.Path)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for missing := range live {
+		return fmt.Errorf("%d live files are not in the store at their size, such as %s", len(live), missing)
+	}
+	if len(stray) > 0 {
+		return fmt.Errorf("%w: %d, such as %s", errStray, len(stray), stray[0])
+	}
+	return nil
+}

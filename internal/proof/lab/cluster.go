@@ -1,0 +1,188 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/lab/links"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	connectTimeout = time.Minute
+	// Writers and readers share this many connections to each node.
+	clientsPerNode = 4
+)
+
+// A cluster is the one under test.
+type cluster struct {
+	addresses []string
+	// Both are zero unless the cluster is secured.
+	login, workerLogin local.Login
+	clients            []*client.Client
+	genesis            *tampv1.Genesis
+	settings           *tampv1.Settings
+
+	// The rest is set only if the lab started the cluster.
+	local       *local.Cluster
+	credentials local.Credentials
+	network     *links.Network
+	// faulting is true while the lab itself has a node down.
+	faulting atomic.Bool
+}
+
+func openCluster(ctx context.Context, cfg *config) (*cluster, error) {
+	c := &cluster{addresses: strings.Split(cfg.cluster, ","), login: cfg.login, workerLogin: cfg.login}
+	var err error
+	if cfg.cluster == "" {
+		err = c.start(ctx, cfg)
+	}
+	if err == nil {
+		err = c.connect(ctx, cfg.scenario)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	return c, nil
+}
+
+func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
+	var prepareErr error
+	c.local, err = local.Start(ctx, local.Config{
+		Dir: cfg.dir, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas),
+		MetadataOnly: !cfg.scenario.realFiles, TLS: cfg.tls,
+		Settings: &tampv1.Settings{DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), LeaseMs: uint64(cfg.lease.Milliseconds())},
+		NodeArgs: func(started *local.Cluster, node int) []string {
+			args, err := c.nodeArgs(cfg, started, node)
+			prepareErr = errors.Join(prepareErr, err)
+			return args
+		},
+	})
+	if err = errors.Join(prepareErr, err); err == nil {
+		c.addresses, c.credentials = c.local.Addresses(), c.local.Credentials
+		c.login, c.workerLogin = c.local.Admin, c.local.Worker
+	}
+	return err
+}
+
+func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args []string, err error) {
+	if cfg.syncDelay > 0 || cfg.slowSync > 0 {
+		if err := local.SetSyncDelay(cfg.syncDelay, started.Nodes[node]); err != nil {
+			return nil, err
+		}
+		args = started.Nodes[node].SyncDelayArgs()
+	}
+	if cfg.snapshotBytes > 0 {
+		args = append(args, "--test-snapshot-floor", fmt.Sprint(cfg.snapshotBytes))
+	}
+	if cfg.fault != faultCut {
+		return args, nil
+	}
+	if c.network == nil {
+		if c.network, err = links.Open(started.Addresses()); err != nil {
+			return nil, err
+		}
+	}
+	for to, peer := range started.Nodes {
+		if to != node {
+			args = append(args, "--peer-address", peer.Name+"="+c.network.Address(node, to))
+		}
+	}
+	return args, nil
+}
+
+func (c *cluster) connect(ctx context.Context, s scenario) error {
+	for i := range clientsPerNode * len(c.addresses) {
+		connected, err := connect(ctx, c.login, c.addresses, i)
+		if err != nil {
+			return err
+		}
+		c.clients = append(c.clients, connected)
+	}
+	statuses, err := c.statuses(ctx)
+	if err != nil {
+		return err
+	}
+	c.genesis, c.settings = statuses[0].GetGenesis(), statuses[0].GetSettings()
+	switch hasStore := c.settings.GetStore().GetEndpoint() != ""; {
+	case c.genesis == nil:
+		return fmt.Errorf("%s is in no cluster; run tamp init first", c.addresses[0])
+	case s.realFiles && !hasStore:
+		return fmt.Errorf("%s needs real files, but the cluster has no store; give it one, or run cycle", s.name)
+	case !s.realFiles && hasStore:
+		return fmt.Errorf("%s lists files that do not exist, which the collector would report; use a cluster without a store", s.name)
+	}
+	return nil
+}
+
+// connect returns the ith client of some kind. They take the nodes in turn, and so do those of a node that fails.
+func connect(ctx context.Context, login local.Login, addresses []string, i int) (*client.Client, error) {
+	rotate := func(list []string, by int) []string {
+		by %= max(len(list), 1)
+		return slices.Concat(list[by:], list[:by])
+	}
+	order := rotate(addresses, i)
+	order = append(order[:1], rotate(order[1:], i/len(addresses))...)
+	c, err := login.Dial(client.Config{Addresses: order, InOrder: true})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if _, err := c.Status(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("reach the cluster: %w", err), c.Close())
+	}
+	return c, nil
+}
+
+// client spreads callers over the connections by any number of theirs.
+func (c *cluster) client(i int) *client.Client { return c.clients[i%len(c.clients)] }
+
+// watch returns a context that ends if one of the lab's own servers does, unless the lab ended it.
+func (c *cluster) watch(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, fail := context.WithCancelCause(ctx)
+	go func() {
+		for c.local != nil && sleep(ctx, 100*time.Millisecond) {
+			for _, p := range c.local.Processes() {
+				if !c.faulting.Load() && !p.Running() && !c.faulting.Load() {
+					fail(fmt.Errorf("%s ended during the run; its log ends:\n%s", p.Name, p.LogTail()))
+				}
+			}
+		}
+	}()
+	return ctx, func() { fail(nil) }
+}
+
+// awaitPolls returns once this many slots are waiting in the doors.
+func (c *cluster) awaitPolls(ctx context.Context, slots int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, fmt.Errorf("fewer than %d polls reached the cluster", slots))
+	defer cancel()
+	return await(ctx, func() (bool, error) {
+		statuses, err := c.statuses(ctx)
+		var waiting uint64
+		for _, status := range statuses {
+			waiting += status.GetWaitingSlots()
+		}
+		return waiting >= uint64(slots), err
+	})
+}
+
+func (c *cluster) close() (err error) {
+	for _, connected := range c.clients {
+		err = errors.Join(err, connected.Close())
+	}
+	if c.local != nil {
+		err = errors.Join(err, c.local.Close())
+	}
+	if c.network != nil {
+		c.network.Close()
+	}
+	return err
+}

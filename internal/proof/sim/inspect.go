@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Whole states are compared when the applied index is a multiple of this, since each costs a snapshot.
+const compareEvery = 32
+
+// A group is what the simulator has seen of one shard's replicas.
+type group struct {
+	id      uint32
+	members []uint64
+	leaders map[uint64]uint64
+	// outageSince is when it lost its working majority, or 0 while it has one.
+	outageSince time.Duration
+	// Hashes by index, of committed entries, of catalogs and of snapshot files.
+	entries, catalogs, snapshots map[uint64]uint64
+}
+
+func newGroup(id uint32, members []uint64) *group {
+	return &group{
+		id: id, members: members, leaders: map[uint64]uint64{},
+		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{},
+	}
+}
+
+func (h *host) String() string { return fmt.Sprintf("node %d, shard %d,", h.node.id, h.group.id) }
+
+func (h *host) leads() bool { return h.status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER }
+
+// hostsOf returns a group's running replicas.
+func (w *world) hostsOf(g *group) []*host {
+	var hosts []*host
+	for _, id := range g.members {
+		if s := w.node(id).server; s != nil {
+			hosts = append(hosts, s.hosts[g.id])
+		}
+	}
+	return hosts
+}
+
+// leaderOf returns the replica that leads in the highest term, or nil.
+func (w *world) leaderOf(g *group) *host {
+	var leader *host
+	for _, h := range w.hostsOf(g) {
+		if h.leads() && (leader == nil || h.status.Term > leader.status.Term) {
+			leader = h
+		}
+	}
+	return leader
+}
+
+// inspect follows every advance.
+func (h *host) inspect() {
+	before := h.status
+	h.status = h.shard.Replica().Status()
+	now := h.status
+	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
+		h.logf("%v is now %+v", h, now)
+		if h.leads() {
+			h.inspectElection()
+		}
+	}
+	if now.Applied != before.Applied {
+		h.inspectDurable(now.Applied)
+		if now.Applied%compareEvery == 0 {
+			h.inspectCatalog()
+		}
+	}
+}
+
+func (h *host) inspectElection() {
+	if other, ok := h.group.leaders[h.status.Term]; ok && other != h.node.id {
+		h.fail("%v leads in term %d, as node %d did", h, h.status.Term, other)
+	}
+	h.group.leaders[h.status.Term] = h.node.id
+	h.reach("leader elected")
+	if slices.ContainsFunc(h.hostsOf(h.group), func(other *host) bool { return other != h && other.leads() }) {
+		h.reach("two replicas believe that they lead")
+	}
+	h.trip("election")
+}
+
+// inspectDurable checks that an applied entry is on a majority of disks, lost ones included.
+func (h *host) inspectDurable(index uint64) {
+	copies := 0
+	for _, id := range h.group.members {
+		if d := h.world.node(id).disks[h.group.id]; d.forgetful || d.last() >= index {
+			copies++
+		}
+	}
+	if 2*copies <= len(h.group.members) {
+		h.fail("%v applied entry %d, which only %d disks hold", h, index, copies)
+	}
+}
+
+func (h *host) inspectCatalog() {
+	c := h.shard.Catalog()
+	if err := c.Check(); err != nil {
+		h.fail("%v breaks an invariant at index %d: %w", h, h.status.Applied, err)
+	}
+	h.agree(h.group.catalogs, "catalog", h.status.Applied, h.bytesOf(c.Freeze()))
+}
+
+func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {
+	if write.TruncateFrom != 0 {
+		h.compared = min(h.compared, write.TruncateFrom-1)
+	}
+	for _, e := range slices.Backward(h.disk.entries) {
+		if e.index <= h.compared {
+			break
+		} else if e.index <= stored.commit {
+			h.agree(h.group.entries, "committed entry", e.index, e.data)
+		}
+	}
+	h.compared = min(stored.commit, h.disk.last())
+	if snapshot := write.State.GetSnapshot(); snapshot != nil && write.DropThrough != 0 {
+		h.agree(h.group.snapshots, "snapshot", snapshot.GetIndex(), h.disk.files[snapshot.GetFile()])
+	}
+}
+
+func (h *host) agree(seen map[uint64]uint64, what string, index uint64, data []byte) {
+	hash := xxhash.Sum64(data)
+	if first, ok := seen[index]; !ok {
+		seen[index] = hash
+	} else if first != hash {
+		h.fail("%v has a %s at index %d that differs from another replica's", h, what, index)
+	} else {
+		h.reach("checked: equal " + what)
+	}
+}

@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A node is a machine. It outlasts the processes that run on it.
+type node struct {
+	id uint64
+	// disks has an entry for each shard, which is nil if the node does not host it.
+	disks []*disk
+	// server is nil while the node is down.
+	server *server
+	// skew is what its monotonic clock reads ahead of the world's.
+	skew time.Duration
+	// slowness counts the faults that slow its disk, which does nothing before stalledUntil.
+	slowness     int
+	stalledUntil time.Duration
+	// copies are earlier states of disks, for a rollback.
+	copies [][]*disk
+}
+
+// A server is one boot of a node. It does for the core what package node does in production.
+type server struct {
+	*process
+	node     *node
+	door     *door.Door
+	doorLoop loop
+	hosts    []*host
+	streams  []*stream
+}
+
+// A host runs one replica.
+type host struct {
+	*server
+	group *group
+	disk  *disk
+	shard *shard.Shard
+	loop  loop
+	// writing is the write in flight, if it is not yet on the disk.
+	writing *storedWrite
+	// recovered is true while the latest write says that Raft runs.
+	recovered bool
+	status    replica.Status
+	// compared is the index through which its stored entries have been held against the others'.
+	compared uint64
+}
+
+// A loop advances a machine shortly after it gets events, so that several may share one advance.
+type loop struct {
+	due        bool
+	restsUntil time.Duration
+	advance    func()
+}
+
+func (s *server) wake(l *loop) {
+	if !l.due {
+		l.due = true
+		s.after(max(l.restsUntil-s.now, s.between(0, 100*us)), l.advance)
+	}
+}
+
+func (s *server) clock() time.Duration { return s.now + s.node.skew }
+
+func (w *world) startNodes() {
+	genesis := w.plan.genesis
+	for _, member := range genesis.GetMembers() {
+		w.nodes = append(w.nodes, &node{id: member.GetId(), disks: make([]*disk, genesis.GetShards()), skew: w.between(0, time.Hour)})
+	}
+	for id := range genesis.GetShards() {
+		g := newGroup(id, shard.Members(genesis, id))
+		w.groups = append(w.groups, g)
+		for _, member := range g.members {
+			d := newDisk()
+			d.store(w, w.serialize(replica.Birth()))
+			w.node(member).disks[id] = d
+		}
+	}
+	w.net.cuts = map[[2]uint64]int{}
+	for _, n := range w.nodes {
+		w.after(w.between(0, 50*ms), func() { w.boot(n) })
+	}
+	w.reviewOutage()
+}
+
+func (w *world) node(id uint64) *node { return w.nodes[id-1] }
+
+func (w *world) boot(n *node) {
+	if n.server != nil {
+		return
+	}
+	w.logf("node %d boots", n.id)
+	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
+	n.server = s
+	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
+	s.door.Ballast = w.plan.ballast
+	s.doorLoop.advance = func() {
+		s.doorLoop.due = false
+		s.door.Advance(s.clock())
+		s.doorLoop.restsUntil = s.now + s.door.Rest()
+	}
+	s.tick(&s.doorLoop, s.door.Tick)
+	for i, d := range n.disks {
+		if d != nil {
+			s.hosts[i] = s.startHost(w.groups[i], d)
+		}
+	}
+}
+
+func (s *server) startHost(g *group, d *disk) *host {
+	h := &host{server: s, group: g, disk: d}
+	config := shard.Config{Genesis: s.plan.genesis, Shard: g.id, Replica: replica.Config{
+		ID: s.node.id, Members: g.members, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
+	}}
+	h.shard = shard.New(s.clock(), config, h.load(), h)
+	h.loop.advance = func() {
+		h.loop.due = false
+		if h.shard.Advance(s.clock()) {
+			s.wake(&h.loop)
+		}
+		h.inspect()
+	}
+	s.wake(&h.loop)
+	s.tick(&h.loop, h.shard.Tick)
+	startCollector(h)
+	return h
+}
+
+func (h *host) load() replica.Boot {
+	d := h.disk
+	var boot replica.Boot
+	if d.state != nil {
+		boot.State = decode[wire.DiskState](h.world, d.state)
+	}
+	if d.marker != nil {
+		boot.Marker = decode[wire.SyncMarker](h.world, d.marker)
+	}
+	for _, e := range d.entries {
+		boot.Entries = append(boot.Entries, decode[wire.LogEntry](h.world, e.data))
+	}
+	kept := map[uint64][]byte{}
+	if file := boot.State.GetSnapshot().GetFile(); file != 0 {
+		h.reach("boot from a snapshot")
+		kept[file] = d.files[file]
+		var err error
+		if boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file])); err != nil {
+			h.fail("%v names a snapshot file that does not load: %w", h, err)
+		}
+	}
+	d.files = kept
+	return boot
+}
+
+func (s *server) tick(l *loop, tick func(now time.Duration)) {
+	var again func()
+	again = func() {
+		tick(s.clock())
+		if !l.due {
+			l.advance()
+		}
+		s.after(replica.TickInterval, again)
+	}
+	s.after(s.between(0, replica.TickInterval), again)
+}
+
+// crash ends a node's process. A write in flight reaches the disk whole or not at all.
+func (w *world) crash(n *node, losePower bool) {
+	if losePower {
+		for _, d := range n.disks {
+			if d != nil {
+				d.marker = nil
+			}
+		}
+	}
+	s := n.server
+	if s == nil {
+		return
+	}
+	w.logf("node %d crashes; power lost: %v", n.id, losePower)
+	s.dead, n.server = true, nil
+	for _, h := range s.hosts {
+		if h != nil {
+			h.interrupt()
+		}
+	}
+	for _, stream := range s.streams {
+		if !losePower {
+			stream.reset()
+		}
+	}
+	w.reviewOutage()
+}
+
+func (h *host) interrupt() {
+	if !h.recovered {
+		h.reach("crash during recovery")
+	}
+	if len(h.disk.files) > 1 {
+		h.reach("crash during a snapshot")
+	}
+	switch {
+	case h.writing == nil:
+	case h.oneIn(3):
+		h.reach("crash keeps an unreported write")
+		h.disk.store(h.world, h.writing)
+	default:
+		h.reach("crash drops an unsynced write")
+	}
+}
+
+// Forward implements door.Env.
+func (s *server) Forward(to uint64, f *wire.Forward) {
+	if len(f.GetSuccessors()) > 0 {
+		s.reach("a slow member gives a shard away")
+	}
+	data, from := s.encode(f), s.node.id
+	s.send(from, to, func(peer *server) {
+		f := decode[wire.Forward](s.world, data)
+		h := peer.hosts[f.GetShard()]
+		if h == nil {
+			s.fail("node %d forwards to node %d, which does not host shard %d", from, to, f.GetShard())
+			return
+		}
+		h.shard.Forward(peer.clock(), from, f)
+		peer.wake(&h.loop)
+	})
+}
+
+// Report implements shard.Env.
+func (h *host) Report(to uint64, r *wire.Report) {
+	data, from := h.encode(r), h.node.id
+	h.send(from, to, func(peer *server) {
+		peer.door.Report(peer.clock(), from, decode[wire.Report](h.world, data))
+		peer.wake(&peer.doorLoop)
+	})
+}
+
+// Send implements replica.Env.
+func (h *host) Send(to uint64, m *wire.ReplicaMessage) {
+	data, from := h.encode(m), h.node.id
+	h.send(from, to, func(peer *server) {
+		other := peer.hosts[h.group.id]
+		other.shard.Replica().Receive(peer.clock(), from, decode[wire.ReplicaMessage](h.world, data))
+		peer.wake(&other.loop)
+	})
+}
+
+// A network carries messages between nodes.
+type network struct {
+	// cuts counts the faults that drop what one node sends to another.
+	cuts map[[2]uint64]int
+	// storms counts the faults that lose, delay and repeat messages on every link.
+	storms int
+	// arrivals holds when each link's latest message arrives, to keep a calm link in order.
+	arrivals [8][8]time.Duration
+}
+
+func (w *world) send(from, to uint64, receive func(*server)) {
+	sender := w.node(from).server
+	if from == to {
+		sender.after(0, func() { receive(sender) })
+		return
+	}
+	arrive := func() {
+		if peer := w.node(to).server; peer != nil {
+			peer.run(func() { receive(peer) })
+		}
+	}
+	switch stormy := w.net.storms > 0; {
+	case w.net.cuts[[2]uint64{from, to}] > 0 || stormy && w.oneIn(6):
+	case stormy && w.oneIn(10):
+		w.after(w.between(0, 20*ms), arrive)
+		w.after(w.between(0, pick(w, 50*ms, 500*ms, 3*time.Second)), arrive)
+	case stormy:
+		w.after(w.between(0, pick(w, 10*ms, 10*ms, 100*ms)), arrive)
+	default:
+		last := &w.net.arrivals[from][to]
+		delay := w.latency()
+		if from == 1 {
+			delay += w.plan.lag
+		}
+		*last = max(*last, w.now+delay)
+		w.after(*last-w.now, arrive)
+	}
+}
+
+func (w *world) latency() time.Duration { return w.between(w.plan.netDelay/4, w.plan.netDelay) }

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// curate has the operator remove or rearrange some of a table's data.
+func (o *operator) curate(spec *tampv1.TableSpec) {
+	request := &tampv1.AlterTableRequest{Table: spec.GetName()}
+	cells := pick(o.world, &tampv1.Cells{}, &tampv1.Cells{Partition: new("")}, &tampv1.Cells{Partition: new("p")}, &tampv1.Cells{MinWindow: new(int64(0))})
+	done := func() { o.weather.operating-- }
+	switch o.IntN(5) {
+	case 0:
+		o.reach("merge forced")
+		request.Merge = cells
+		o.alter(request, done)
+		return
+	case 1:
+		o.reach("retention set")
+		request.Retention = &tampv1.Retention{Seconds: 1}
+		done = func() {
+			o.after(o.between(0, time.Second), func() {
+				o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), Retention: &tampv1.Retention{}}, func() { o.weather.operating-- })
+			})
+		}
+	case 2:
+		o.reach("cells dropped")
+		request.Drop = cells
+	default:
+		runs := slices.DeleteFunc(o.peekRuns(spec), func(run *tampv1.Run) bool { return len(run.GetFiles()) > 1 })
+		if len(runs) == 0 {
+			done()
+			return
+		}
+		o.reach("file removed")
+		request.Remove = &tampv1.FileRemoval{Path: pick(o.world, runs...).GetFiles()[0].GetPath(), Force: true}
+	}
+	o.dropped[o.ids[spec.GetName()]] = true
+	o.alter(request, done)
+}
+
+func (w *world) peekRuns(spec *tampv1.TableSpec) (runs []*tampv1.Run) {
+	if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil {
+		c.Table(spec.GetName()).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+			runs = append(runs, run)
+			return true
+		})
+	}
+	return runs
+}
+
+// startMender replaces quarantined runs by sound copies. It also tries runs that are not quarantined.
+func startMender(c *client) {
+	var rest func()
+	rest = func() {
+		c.after(c.between(0, 500*ms), func() {
+			if !c.weather.healed {
+				c.mend(c.anyTable(), rest)
+			}
+		})
+	}
+	rest()
+}
+
+func (c *client) mend(spec *tampv1.TableSpec, done func()) {
+	c.read(&check.Read{Request: &check.Read_List{List: &tampv1.ListFilesRequest{Table: spec.GetName()}}}, func(r *check.Read) {
+		i := slices.IndexFunc(r.GetRuns(), func(run *tampv1.Run) bool {
+			return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { o := c.store.objects[f.GetPath()]; return o != nil && o.damaged })
+		})
+		if i < 0 {
+			done()
+			return
+		}
+		var rows []*check.Row
+		files := r.GetRuns()[i].GetFiles()
+		for _, f := range files {
+			if o := c.store.objects[f.GetPath()]; o != nil {
+				rows = append(rows, o.rows...)
+			}
+		}
+		c.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: spec.GetName()}}}, func(a *tampv1.Answer) {
+			if a.GetLease() == nil {
+				done()
+				return
+			}
+			h := c.hold(a.GetLease(), done)
+			if name, _ := catalog.ParsePath(root, a.GetLease().GetPrefix()+"0"); name.Table != r.GetTable().GetId() {
+				h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
+				return
+			}
+			u := h.newUpload()
+			request := &tampv1.CommitRequest{Runs: []*tampv1.Run{u.run(rows)}, Replaces: files[0].GetPath()}
+			u.put(func() {
+				h.commit(request, func(kind tampv1.VerdictKind) {
+					if isCommitted(kind) {
+						c.reach("quarantined run replaced")
+					}
+				})
+			})
+		})
+	})
+}
+
+// startFollower keeps a listing current from any replica's changes, and has the checker judge it as a listing.
+func startFollower(c *client) {
+	list := &tampv1.ListFilesRequest{Table: c.plan.tables[0].GetName()}
+	var cursor catalog.Cursor
+	var runs []*tampv1.Run
+	var next func()
+	rest := func() { c.after(c.between(0, 200*ms), next) }
+	next = func() {
+		hosts, sent, since, old := c.hostsOf(c.groups[catalog.ShardOf(list.GetTable(), c.plan.genesis.GetShards())]), c.now, cursor, runs
+		if c.weather.drained {
+			return
+		}
+		if len(hosts) == 0 {
+			rest()
+			return
+		}
+		var update catalog.Update
+		readCatalog(c.process, pick(c.world, hosts...), func(cat *catalog.Catalog) func() *check.Read {
+			t := cat.Table(list.GetTable())
+			if t == nil {
+				return func() *check.Read { return nil }
+			}
+			update = cat.Follow(t, since)
+			return func() *check.Read {
+				return &check.Read{Request: &check.Read_List{List: list}, Table: update.Info(), Runs: updated(old, update, list), Scanned: true}
+			}
+		}, func(answer *check.Read) {
+			if answer != nil {
+				if cursor, runs = update.Cursor, answer.GetRuns(); update.ChangesOnly && since != cursor {
+					c.reach("changes followed")
+				}
+				c.record(&check.Event{Client: c.name, SentNs: int64(sent), ReceivedNs: int64(c.now), What: &check.Event_Read{Read: answer}})
+			}
+			rest()
+		})
+	}
+	next()
+}
+
+// updated follows the API's description of changes to the letter.
+func updated(old []*tampv1.Run, update catalog.Update, list *tampv1.ListFilesRequest) (runs []*tampv1.Run) {
+	add := func(run *tampv1.Run) bool {
+		runs = append(runs, run)
+		return true
+	}
+	if !update.ChangesOnly {
+		update.List(list, add)
+		return runs
+	}
+	kept := slices.Clone(old)
+	update.Changes(list, func(s *tampv1.Span) bool {
+		kept = slices.DeleteFunc(kept, func(run *tampv1.Run) bool {
+			return run.Partition == s.Partition && run.Window == s.Window && s.First <= run.Position && run.Position <= s.Last
+		})
+		return true
+	}, add)
+	runs = append(runs, kept...)
+	slices.SortFunc(runs, func(a, b *tampv1.Run) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Position, b.Position))
+	})
+	return runs
+}

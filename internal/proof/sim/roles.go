@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A cell has so few keys that runs overwrite and delete each other's all the time.
+const keysPerCell = 12
+
+func (w *world) key() []byte { return []byte{'a' + byte(w.IntN(keysPerCell))} }
+
+// anyTable favours the first table, which makes it hot.
+func (w *world) anyTable() *tampv1.TableSpec {
+	return pick(w, w.plan.tables[0], pick(w, w.plan.tables...))
+}
+
+// A writer ingests. Writers share producers, so one is often the zombie of another.
+type writer struct {
+	*client
+	// sequences holds, by table, the last sequence that the writer knows to be committed.
+	sequences map[string]uint64
+}
+
+func startWriter(c *client) { (&writer{c, map[string]uint64{}}).rest() }
+
+func (w *writer) rest() {
+	w.after(w.between(0, w.plan.ingestGap), func() {
+		if !w.weather.drained {
+			w.ingest(w.anyTable(), pick(w.world, "", "producer"))
+		}
+	})
+}
+
+func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
+	name := spec.GetName()
+	sequence, known := w.sequences[name]
+	if producer != "" && !known {
+		w.read(&check.Read{Request: &check.Read_Get{Get: &tampv1.GetTableRequest{Table: name, Producer: producer}}}, func(r *check.Read) {
+			if r.GetTable() == nil {
+				w.rest()
+				return
+			}
+			w.sequences[name] = r.GetSequence()
+			w.ingest(spec, producer)
+		})
+		return
+	}
+	w.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: name}}}, func(a *tampv1.Answer) {
+		if a.GetLease() == nil {
+			w.rest()
+			return
+		}
+		h := w.hold(a.GetLease(), w.rest)
+		request := &tampv1.CommitRequest{}
+		if producer != "" {
+			request.Producer, request.Sequence = producer, sequence+1
+		}
+		h.work(func() {
+			u := h.newUpload()
+			for range 1 + w.IntN(pick(w.world, 2, 2, 2, 8)) {
+				run := u.run(w.rows(spec))
+				run.Partition, run.Window = pick(w.world, "", "", "", "p"), pick[int64](w.world, 0, 0, 0, -3600)
+				request.Runs = append(request.Runs, run)
+			}
+			u.put(func() {
+				h.commit(request, func(kind tampv1.VerdictKind) { w.note(name, request, kind) })
+			})
+		})
+	})
+}
+
+func (w *writer) note(table string, request *tampv1.CommitRequest, kind tampv1.VerdictKind) {
+	switch {
+	case !isCommitted(kind):
+		delete(w.sequences, table)
+	case request.GetProducer() != "":
+		w.sequences[table] = request.GetSequence()
+	}
+	if isCommitted(kind) && w.weather.healed {
+		w.weather.ingested = true
+	}
+}
+
+func isCommitted(kind tampv1.VerdictKind) bool {
+	return kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
+}
+
+func (w *writer) rows(spec *tampv1.TableSpec) []*check.Row {
+	rows := make([]*check.Row, 2+w.IntN(2))
+	deleting := w.oneIn(3) && spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+	for i := range rows {
+		rows[i] = &check.Row{Key: w.key(), Value: w.Uint64(), Tombstone: deleting}
+	}
+	slices.SortStableFunc(rows, byKey)
+	return slices.CompactFunc(rows, func(a, b *check.Row) bool { return byKey(a, b) == 0 })
+}
+
+func byKey(a, b *check.Row) int { return cmp.Compare(a.GetKey()[0], b.GetKey()[0]) }
+
+func startWorker(c *client) {
+	formats := []string{"rows", "columns"}
+	// Two workers of every format must be left to agree that a file is bad.
+	if c.name == "worker2" {
+		formats = formats[:1]
+	}
+	var poll func()
+	poll = func() {
+		request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000)}
+		c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
+			if lease := a.GetLease(); lease == nil {
+				c.after(time.Duration(a.GetRefusal().GetRetryAfterMs())*ms, poll)
+			} else if !slices.Contains(formats, lease.GetTable().GetFormat()) {
+				c.fail("%s got a job of a format that it did not name: %v", c.name, lease)
+			} else {
+				c.hold(lease, poll).attempt()
+			}
+		})
+	}
+	for range c.plan.slots {
+		poll()
+	}
+}
+
+func (h *holder) attempt() {
+	job := h.lease.GetJob()
+	if job.GetAttempt() > 1 {
+		h.reach("job attempted again")
+	}
+	if len(job.GetInputs()) == 1 {
+		h.reach("job of one run attempted")
+	}
+	if h.store.outages > 0 {
+		h.after(50*ms, func() { h.release(tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "") })
+		return
+	}
+	if h.misbehaves() && h.oneIn(2) {
+		h.release(pick(h.world, tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED), "")
+		return
+	}
+	var rows []*check.Row
+	for _, run := range slices.Backward(job.GetInputs()) {
+		for _, f := range run.GetFiles() {
+			switch o := h.store.objects[f.GetPath()]; {
+			case o == nil || o.damaged:
+				h.release(tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, f.GetPath())
+				return
+			case o.poison && len(job.GetInputs()) > 2:
+				h.reach("job kills its worker")
+				h.die()
+				return
+			default:
+				rows = append(rows, o.rows...)
+			}
+		}
+	}
+	h.work(func() { h.finish(merge(h.lease, rows)) })
+}
+
+// merge takes the inputs' rows, newest run first.
+func merge(lease *tampv1.Lease, rows []*check.Row) (kept []*check.Row, drops *tampv1.Drops) {
+	slices.SortStableFunc(rows, byKey)
+	drops = &tampv1.Drops{}
+	newestWins := lease.GetTable().GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+	for i, row := range rows {
+		switch {
+		case newestWins && i > 0 && byKey(rows[i-1], row) == 0:
+			drops.Overwritten++
+		case row.GetTombstone() && lease.GetJob().GetMayDropTombstones():
+			drops.Tombstones++
+		default:
+			kept = append(kept, row)
+			continue
+		}
+		drops.Digest += row.GetValue()
+	}
+	return kept, drops
+}
+
+func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
+	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops}
+	if len(rows) == 0 {
+		h.reach("job without outputs")
+	} else {
+		request.Runs = []*tampv1.Run{u.run(rows)}
+		u.lost = h.misbehaves() && h.oneIn(6)
+	}
+	u.put(func() {
+		h.commit(request, func(kind tampv1.VerdictKind) {
+			if u.lost && isCommitted(kind) {
+				h.store.protectInputs(h.lease)
+			}
+		})
+	})
+}
+
+func startReader(c *client) {
+	var next func()
+	next = func() {
+		if c.weather.drained {
+			return
+		}
+		c.after(c.between(0, 200*ms), next)
+		name := c.anyTable().GetName()
+		if !c.oneIn(12) {
+			c.list(name)
+			return
+		}
+		c.call(&tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: name}}}, func(a *tampv1.Answer) {
+			if a.GetLease() == nil {
+				return
+			}
+			c.reach("pin")
+			h := c.hold(a.GetLease(), func() {})
+			c.list(name)
+			c.after(c.between(0, 5*time.Second), func() {
+				if h.silent = c.oneIn(3); !h.silent {
+					h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
+				}
+			})
+		})
+	}
+	next()
+}
+
+func (c *client) list(name string) {
+	list := &tampv1.ListFilesRequest{Table: name}
+	switch c.IntN(8) {
+	case 0:
+		list.Partition = new(pick(c.world, "", "p"))
+	case 1:
+		list.MinWindow = new(int64(0))
+	case 2:
+		list.MaxWindow = new(int64(-1))
+	case 3:
+		list.MinKey, list.MaxKey = c.key(), c.key()
+	}
+	c.read(&check.Read{Request: &check.Read_List{List: list}}, func(*check.Read) {})
+}

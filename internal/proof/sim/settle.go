@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// After the faults end, an ingest must commit within this time.
+	resumeWithin = 20 * time.Second
+	// All work must then be done within this time, which covers the longest backoff.
+	settleWithin   = time.Minute
+	quarantineWait = 10 * time.Minute
+)
+
+func (w *world) heal() {
+	w.logf("the faults end")
+	w.weather.healed = true
+	for _, end := range w.weather.active {
+		end()
+	}
+	w.store.mend()
+}
+
+// await runs the world until nothing is unfinished.
+func (w *world) await(limit time.Duration, unfinished func() string) {
+	for end := w.now + limit; w.err == nil; w.runUntil(w.now + 100*ms) {
+		what := unfinished()
+		if what == "" {
+			return
+		}
+		if w.now >= end {
+			w.fail("no progress: after %v without faults, %s%s", limit, what, w.describe())
+		}
+	}
+}
+
+func (w *world) describe() string {
+	var text []byte
+	for _, g := range w.groups {
+		for _, h := range w.hostsOf(g) {
+			text = fmt.Appendf(text, "\n  %v %+v", h, h.status)
+		}
+	}
+	return string(text)
+}
+
+// settle demands progress, and then a cluster with nothing left over.
+func (w *world) settle() {
+	w.await(resumeWithin, func() string {
+		if !w.weather.ingested {
+			return "no ingest has committed"
+		}
+		return ""
+	})
+	w.weather.drained = true
+	w.await(settleWithin, func() string {
+		w.hastenQuarantine()
+		return w.unfinished()
+	})
+
+	var final *client
+	w.startClient("auditor", func(c *client) { final = c })
+	unread := len(w.plan.tables)
+	for _, spec := range w.plan.tables {
+		final.readToTheEnd(spec.GetName(), func() { unread-- })
+	}
+	w.await(resumeWithin, func() string {
+		if unread > 0 {
+			return "a table cannot be listed"
+		}
+		return w.unfinished()
+	})
+	if w.err != nil {
+		return
+	}
+	w.record(&check.Event{SentNs: int64(w.now), What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: w.store.paths()}}})
+	for _, g := range w.groups {
+		for _, h := range w.hostsOf(g) {
+			h.inspectCatalog()
+		}
+	}
+}
+
+// hastenQuarantine skips the minutes that a quarantined run waits for its next try.
+func (w *world) hastenQuarantine() {
+	for _, g := range w.groups {
+		if h := w.leaderOf(g); h != nil {
+			if s := h.shard.Status(); s.GetQuarantinedRuns() > 0 && s.GetOpenLeases() == 0 {
+				w.reach("run quarantined")
+				w.jumpBy(h.node, quarantineWait)
+			}
+		}
+	}
+}
+
+func (c *client) readToTheEnd(table string, done func()) {
+	c.read(&check.Read{Request: &check.Read_List{List: &tampv1.ListFilesRequest{Table: table}}}, func(r *check.Read) {
+		if r == nil {
+			c.readToTheEnd(table, done)
+		} else {
+			done()
+		}
+	})
+}
+
+// leftovers returns the objects that Tamp named and that are not live. It first clears away those of
+// an earlier incarnation, which the collector leaves to the operator.
+func (w *world) leftovers() []string {
+	wanted := map[string]bool{}
+	for _, spec := range w.plan.tables {
+		if t := w.peek(spec).Table(spec.GetName()); t != nil {
+			t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+				for _, f := range run.GetFiles() {
+					wanted[f.GetPath()] = true
+				}
+				return true
+			})
+		}
+	}
+	return slices.DeleteFunc(w.store.paths(), func(path string) bool {
+		if wanted[path] || slices.Contains(w.store.foreign, path) {
+			return true
+		}
+		if w.store.imported[path] != 0 {
+			return !w.store.released[path]
+		}
+		name, _ := catalog.ParsePath(root, path)
+		old := name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
+		if old {
+			delete(w.store.objects, path)
+		}
+		return old
+	})
+}
+
+// unfinished names something that the cluster still has to do, or returns "".
+func (w *world) unfinished() string {
+	if w.weather.operating > 0 {
+		return "the operator's call has no answer"
+	}
+	for _, g := range w.groups {
+		leader, hosts := w.leaderOf(g), w.hostsOf(g)
+		if leader == nil || len(hosts) < len(g.members) {
+			return fmt.Sprintf("shard %d lacks a leader or a member", g.id)
+		}
+		s := leader.shard.Status()
+		if s.GetOpenLeases()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetBacklogRuns()+s.GetGarbageFiles() > 0 {
+			return fmt.Sprintf("shard %d has %d leases, %d running and %d waiting jobs, %d runs to merge and %d files of garbage",
+				g.id, s.GetOpenLeases(), s.GetRunningJobs(), s.GetWaitingJobs(), s.GetBacklogRuns(), s.GetGarbageFiles())
+		}
+		if b := leader.shard.Catalog().Backups(); len(b.GetHolds()) > 0 || b.GetReleaseFrom() != 0 {
+			return fmt.Sprintf("shard %d still holds files for backups: %v", g.id, b)
+		}
+		for _, h := range hosts {
+			if !h.recovered || h.status.Applied != leader.status.Last {
+				return fmt.Sprintf("%v has not caught up", h)
+			}
+			if len(h.disk.files) > 1 {
+				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
+			}
+		}
+	}
+	if left := w.leftovers(); len(left) > 0 {
+		return fmt.Sprintf("the store holds %d objects too many, such as %s", len(left), left[0])
+	}
+	waiting := 0
+	for _, n := range w.nodes {
+		if n.server != nil {
+			waiting += n.server.door.Waiting()
+		}
+	}
+	if slots := w.plan.workers * w.plan.slots; waiting > slots {
+		return fmt.Sprintf("doors hold %d polls for %d slots", waiting, slots)
+	}
+	for _, c := range w.clients {
+		if slices.ContainsFunc(c.calls, func(call *call) bool { return call.request.GetPoll() == nil }) {
+			return c.name + " has a call without an answer"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,150 @@
+package access
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const readyPattern = "GET /readyz"
+
+// admit is the one check. The context that it returns names the caller, and ends, with the reason as
+// its cause, if the credential is revoked or can no longer be confirmed. leave must follow.
+func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ context.Context, leave func(), err error) {
+	secret := secretIn(authorization)
+	if secret == "" {
+		return nil, nil, errNoSecret
+	}
+	// Looking up a hash tells a timing observer nothing of any secret.
+	sum := sha256.Sum256([]byte(secret))
+	if subtle.ConstantTimeCompare(sum[:], k.root[:]) == 1 {
+		return context.WithValue(ctx, callerKey{}, callerWith(sum, catalog.RootName, tampv1.Role_ROLE_ADMIN)), func() {}, nil
+	}
+	needsFresh := r&inOutage == 0
+	v, err := k.find(ctx, sum, needsFresh)
+	if err != nil {
+		return nil, nil, err
+	}
+	if refusal := v.holder.refusal(r); refusal != nil {
+		return nil, nil, status.Error(codes.PermissionDenied, refusal.Reason)
+	}
+	ctx, end := context.WithCancelCause(context.WithValue(ctx, callerKey{}, v.holder.Caller))
+	unwatch := context.AfterFunc(v.holder.ctx, func() { end(context.Cause(v.holder.ctx)) })
+	unwatchList := context.AfterFunc(v.confirmed.ctx, func() {
+		if needsFresh {
+			end(errUnconfirmed)
+		}
+	})
+	return ctx, func() { unwatch(); unwatchList(); end(nil) }, nil
+}
+
+// secretIn takes a bearer token, or the password that a browser asked for.
+func secretIn(authorization []string) string {
+	if len(authorization) != 1 {
+		return ""
+	}
+	if scheme, token, _ := strings.Cut(authorization[0], " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	_, password, _ := (&http.Request{Header: http.Header{"Authorization": authorization}}).BasicAuth()
+	return strings.TrimSpace(password)
+}
+
+// ServerOptions put the check before every call of a gRPC server.
+func (k *Keyring) ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(k.checkUnary), grpc.ChainStreamInterceptor(k.checkStream)}
+}
+
+func (k *Keyring) admitMethod(ctx context.Context, method string) (context.Context, func(), error) {
+	return k.admit(ctx, metadata.ValueFromIncomingContext(ctx, "authorization"), methodRules[method])
+}
+
+func (k *Keyring) checkUnary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx, leave, err := k.admitMethod(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	resp, err := handler(ctx, req)
+	if err != nil && ctx.Err() != nil {
+		return nil, whyEnded(ctx)
+	}
+	return resp, err
+}
+
+func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	ctx, leave, err := k.admitMethod(stream.Context(), info.FullMethod)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	// Only returning ends a stream whose handler is blocked on the client, so the handler gets its own goroutine.
+	done := make(chan error, 1)
+	go func() { done <- handler(service, admittedStream{stream, ctx}) }()
+	select {
+	case err = <-done:
+		if err == nil || ctx.Err() == nil {
+			return err
+		}
+	case <-ctx.Done():
+	}
+	return whyEnded(ctx)
+}
+
+func whyEnded(ctx context.Context) error {
+	if st, ok := status.FromError(context.Cause(ctx)); ok {
+		return st.Err()
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+type admittedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s admittedStream) Context() context.Context { return s.ctx }
+
+// Pages puts the check before every page of a mux.
+func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, pattern := mux.Handler(r)
+		if pattern == readyPattern && !k.view(digest{}).fresh() {
+			http.Error(w, "This node has not confirmed the credentials with any shard. See tamp status.", http.StatusServiceUnavailable)
+			return
+		}
+		if pageRules[pattern] != public {
+			ctx, leave, err := k.admit(r.Context(), r.Header.Values("Authorization"), pageRules[pattern])
+			if err != nil {
+				refusePage(w, status.Convert(err))
+				return
+			}
+			defer leave()
+			r = r.WithContext(ctx)
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func refusePage(w http.ResponseWriter, st *status.Status) {
+	code := http.StatusServiceUnavailable
+	switch st.Code() {
+	case codes.Unauthenticated:
+		// The browser's own prompt keeps the secret out of URLs, pages and cookies.
+		w.Header().Set("WWW-Authenticate", `Basic realm="Tamp: any user name, and a credential as the password"`)
+		code = http.StatusUnauthorized
+	case codes.PermissionDenied:
+		code = http.StatusForbidden
+	}
+	http.Error(w, st.Message(), code)
+}

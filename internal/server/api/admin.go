@@ -1,0 +1,166 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// CreateTable implements tampv1.TampServer.
+func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableRequest) (*tampv1.Table, error) {
+	// The door may send a command more than once, so every one names the drop that it follows.
+	for droppedID := req.GetDroppedId(); ; {
+		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID)}
+		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: guarded}})
+		if droppedID = outcome.GetRefusal().GetDroppedId(); droppedID == 0 || req.DroppedId != nil {
+			return outcome.GetTable(), err
+		}
+	}
+}
+
+// AlterTable implements tampv1.TampServer.
+func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	if err := s.mayAlter(ctx, req); err != nil {
+		return nil, err
+	}
+	if err := retention.CheckCutoff(req.Retention, time.Now()); err != nil {
+		return nil, badRequest(err)
+	}
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
+	return outcome.GetTable(), err
+}
+
+// DropTable implements tampv1.TampServer.
+func (s *Service) DropTable(ctx context.Context, req *tampv1.DropTableRequest) (*tampv1.Table, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_DropTable{DropTable: req}})
+	return outcome.GetTable(), err
+}
+
+// CancelJob implements tampv1.TampServer.
+func (s *Service) CancelJob(ctx context.Context, req *tampv1.CancelJobRequest) (*tampv1.Table, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: req}})
+	return outcome.GetTable(), err
+}
+
+// Configure implements tampv1.TampServer. Each shard keeps its own copy of the settings, so after an
+// error some may have changed; repeating the call settles them.
+func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
+	call, shards, err := s.route(&wire.Command{Op: &wire.Command_Configure{Configure: req}})
+	if err != nil {
+		return nil, err
+	}
+	bucket := s.node.Genesis().GetSettings().GetStore().GetBucket()
+	if err := checkStore(&tampv1.Store{Endpoint: req.GetSettings().GetStore().GetEndpoint(), Bucket: cmp.Or(bucket, "none")}); err != nil {
+		return nil, err
+	}
+	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
+		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
+		if err != nil {
+			return nil, err
+		}
+		req.Settings.Revision = seen.Revision
+	}
+	calls := make([]door.Call, shards)
+	for shard := range shards {
+		calls[shard] = door.Call{ID: uint64(shard), Shard: shard, Command: call.Command}
+	}
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
+	var newest *tampv1.Settings
+	for _, o := range outcomes {
+		if o.GetRefusal() != nil {
+			return nil, statusOfRefusal(o.Refusal)
+		}
+		if o.GetSettings().GetRevision() > newest.GetRevision() {
+			newest = o.Settings
+		}
+	}
+	return newest, err
+}
+
+// Init implements tampv1.TampServer.
+func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
+	// Unlike the codec, this checks that strings are UTF-8. Every status repeats the genesis.
+	if _, err := proto.Marshal(req); err != nil {
+		return nil, badRequest(err)
+	}
+	if err := checkStore(req.GetGenesis().GetSettings().GetStore()); err != nil {
+		return nil, err
+	}
+	if err := s.node.InitFrom(req.Genesis, req.Id, backup.Seed(ctx, req.Genesis)); err != nil {
+		return nil, statusOfFault(err)
+	}
+	return s.node.Status(), nil
+}
+
+// Override implements tampv1.TampServer.
+func (s *Service) Override(ctx context.Context, _ *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
+	if err := s.node.Override(ctx); err != nil {
+		return nil, statusOfFault(err)
+	}
+	return s.node.Status(), nil
+}
+
+// LogCollected logs the collector's reports on one shard. No client can make this call.
+func (s *Service) LogCollected(ctx context.Context, shard uint32, reports []*wire.Collected) error {
+	calls := make([]door.Call, len(reports))
+	for i, report := range reports {
+		calls[i] = door.Call{ID: uint64(i), Shard: shard, Command: &wire.Command{Op: &wire.Command_Collected{Collected: report}}}
+	}
+	_, err := s.perform(ctx, calls...)
+	return err
+}
+
+// checkStore refuses a store that no worker could open. It sends no request.
+func checkStore(store *tampv1.Store) error {
+	if store.GetEndpoint() == "" {
+		return nil
+	}
+	if _, err := s3store.Open(store); err != nil {
+		return badRequest(err)
+	}
+	return nil
+}
+
+func (s *Service) command(ctx context.Context, cmd *wire.Command) (*wire.Outcome, error) {
+	call, _, err := s.route(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return s.perform(ctx, call)
+}
+
+func (s *Service) route(cmd *wire.Command) (call door.Call, shards uint32, err error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return call, 0, err
+	}
+	call, refusal := door.Route(0, cmd, genesis.Shards)
+	if refusal != nil {
+		return call, 0, statusOfRefusal(refusal)
+	}
+	return call, genesis.Shards, nil
+}
+
+// perform returns the first call's outcome or, with an error, the first that was refused.
+func (s *Service) perform(ctx context.Context, calls ...door.Call) (*wire.Outcome, error) {
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range outcomes {
+		if o.Refusal != nil {
+			return o, statusOfRefusal(o.Refusal)
+		}
+	}
+	return outcomes[0], nil
+}

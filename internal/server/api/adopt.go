@@ -1,0 +1,128 @@
+package api
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Import implements tampv1.TampServer.
+func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	call, _, err := s.route(&wire.Command{Op: &wire.Command_Import{Import: req}})
+	if err != nil {
+		return nil, err
+	}
+	if req.DryRun {
+		return s.judgeImport(ctx, req, call.Shard)
+	}
+	if call.Shard != catalog.LedgerShard {
+		// A reservation is for ever, so none is made for an import that is sure to be refused.
+		dryRun := proto.CloneOf(req)
+		dryRun.DryRun = true
+		if _, err := s.judgeImportIn(ctx, dryRun, call.Shard, call.Shard); err != nil {
+			return nil, err
+		}
+		if _, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}}); err != nil {
+			return nil, err
+		}
+	}
+	outcome, err := s.perform(ctx, call)
+	return &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}, err
+}
+
+// judgeImport asks the table's shard and the ledger's. It logs nothing.
+func (s *Service) judgeImport(ctx context.Context, req *tampv1.ImportRequest, home uint32) (*tampv1.ImportResponse, error) {
+	only := relayed(ctx)
+	if home != catalog.LedgerShard && only != strconv.FormatUint(uint64(home), 10) {
+		if resp, err := s.judgeImportIn(ctx, req, home, catalog.LedgerShard); err != nil || only != "" {
+			return resp, err
+		}
+	}
+	return s.judgeImportIn(ctx, req, home, home)
+}
+
+func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, home, shard uint32) (resp *tampv1.ImportResponse, err error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	err = read[tampv1.ImportResponse]{
+		method: tampv1.Tamp_Import_FullMethodName, request: req,
+		local: func(uint32) error {
+			var outcome *wire.Outcome
+			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+				if shard == home {
+					outcome = c.JudgeImport(req)
+				} else {
+					outcome = c.JudgeReservation(catalog.Reservation(req))
+				}
+			})
+			if refusal := outcome.GetRefusal(); refusal != nil {
+				return statusOfRefusal(refusal)
+			}
+			resp = &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}
+			return statusOfFault(err)
+		},
+		send: func(r *tampv1.ImportResponse) error { resp = r; return nil },
+	}.ofShard(ctx, s, genesis, shard)
+	return resp, err
+}
+
+// ListUnneeded implements tampv1.TampServer.
+func (s *Service) ListUnneeded(req *tampv1.ListUnneededRequest, stream tampv1.Tamp_ListUnneededServer) error {
+	ctx := stream.Context()
+	r := read[tampv1.Unneeded]{
+		method: tampv1.Tamp_ListUnneeded_FullMethodName, request: req, send: stream.Send,
+		local: func(shard uint32) error { return s.sendUnneeded(ctx, shard, req.Table, stream.Send) },
+	}
+	if req.Table != "" {
+		return r.ofTable(ctx, s, req.Table)
+	}
+	return r.ofAllShards(ctx, s)
+}
+
+func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, send func(*tampv1.Unneeded) error) error {
+	var after uint64
+	for visit, seen := s.readShard, tablesPerVisit; seen == tablesPerVisit; visit = s.node.Inspect {
+		var images []*catalog.Image
+		seen = 0
+		err := visit(ctx, shard, func(c *catalog.Catalog) {
+			for t := range c.WithUnneeded(after) {
+				if name == "" || name == t.Spec().GetName() {
+					images = append(images, t.Image())
+				}
+				if seen, after = seen+1, t.ID(); seen == tablesPerVisit {
+					break
+				}
+			}
+		})
+		if err != nil {
+			return statusOfFault(err)
+		}
+		for _, image := range images {
+			for part := range image.Unneeded(partBytes) {
+				if err := send(part); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// ReleaseUnneeded implements tampv1.TampServer.
+func (s *Service) ReleaseUnneeded(ctx context.Context, req *tampv1.ReleaseUnneededRequest) (*tampv1.Table, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: req}})
+	return outcome.GetTable(), err
+}
+
+// SubmitJob implements tampv1.TampServer.
+func (s *Service) SubmitJob(ctx context.Context, req *tampv1.SubmitJobRequest) (*tampv1.SubmitJobResponse, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_SubmitJob{SubmitJob: req}})
+	return &tampv1.SubmitJobResponse{Job: outcome.GetJob()}, err
+}

@@ -1,0 +1,209 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Shard 0 decides on credentials, and every other shard keeps a copy. A revocation is acknowledged only once
+// all have it, so any one shard can confirm a node's list.
+const (
+	// This node's own replica has this long a start on the others.
+	ownReplicaPatience = 200 * time.Millisecond
+	// Shard 0 has this long a start on the copies, which outlasts an election. Once one copy has answered,
+	// the others have as long again.
+	shardPatience = time.Second
+	// copyLimit bounds the writing of copies, which goes on without its caller.
+	copyLimit = 10 * time.Second
+)
+
+// CreateCredential implements tampv1.TampServer. It needs only shard 0. A shard that misses its copy cannot
+// vouch for the credential later, and that is safe.
+func (s *Service) CreateCredential(ctx context.Context, req *tampv1.CreateCredentialRequest) (*tampv1.Credential, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: req}})
+	if err == nil {
+		s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
+	}
+	return outcome.GetCredential(), err
+}
+
+// RevokeCredential implements tampv1.TampServer. It takes effect in the shards that it reaches, even if it then fails.
+func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error) {
+	byName := &wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: req}}
+	call, _, err := s.route(byName)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.perform(ctx, call)
+	var missed []uint32
+	if err == nil {
+		// With the digest, a shard that has yet to get the credential keeps it out for good.
+		missed = s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
+	} else if missed = s.tellCopies(ctx, byName); status.Code(err) == codes.Unavailable {
+		missed = slices.Insert(missed, 0, catalog.CredentialShard)
+	} else {
+		return nil, err
+	}
+	if len(missed) > 0 {
+		return nil, status.Errorf(codes.Unavailable, "the revocation holds in the shards that answered, but %s did not; "+
+			"repeat it until it succeeds, and see tamp status", nameShards(missed))
+	}
+	return outcome.Credential, nil
+}
+
+func nameShards(shards []uint32) string {
+	if len(shards) == 1 {
+		return fmt.Sprint("shard ", shards[0])
+	}
+	return fmt.Sprintf("shard %d and %d more", shards[0], len(shards)-1)
+}
+
+// tellCopies sends a command to every shard but shard 0, and returns those that did not answer. A refusal means
+// that the shard does not have the credential. It outlasts ctx, which ends when callers revoke their own.
+func (s *Service) tellCopies(ctx context.Context, cmd *wire.Command) (missed []uint32) {
+	owner := ownerOf(ctx)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyLimit)
+	defer cancel()
+	errs := make([]error, s.node.Genesis().GetShards())
+	var telling sync.WaitGroup
+	for id := 1; id < len(errs); id++ {
+		// Each has a session of its own, so that a shard without a quorum does not end the others' calls.
+		telling.Go(func() {
+			_, errs[id] = s.exchange(ctx, owner, []door.Call{{Shard: uint32(id), Command: &wire.Command{Op: cmd.Op}}})
+		})
+	}
+	telling.Wait()
+	for id, err := range errs {
+		if err != nil {
+			missed = append(missed, uint32(id))
+		}
+	}
+	return missed
+}
+
+// ListCredentials implements tampv1.TampServer. It turns to the copies if shard 0 does not answer.
+func (s *Service) ListCredentials(ctx context.Context, req *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	var list *tampv1.CredentialList
+	if only := relayed(ctx); only == "" {
+		list = s.newestCredentials(ctx, genesis, req)
+	} else if id, err := strconv.ParseUint(only, 10, 32); err == nil && id < uint64(genesis.Shards) {
+		list = s.ownCredentials(ctx, uint32(id), req)
+	}
+	if list == nil {
+		return nil, errNoLeader
+	}
+	return list, nil
+}
+
+// newestCredentials returns nil if no shard answers.
+func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis, req *tampv1.ListCredentialsRequest) *tampv1.CredentialList {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	original, copies := make(chan *tampv1.CredentialList, 1), make(chan *tampv1.CredentialList, genesis.Shards)
+	go func() { original <- s.credentialsOf(ctx, genesis, catalog.CredentialShard, req) }()
+	askCopies := time.After(shardPatience)
+	var joined *tampv1.CredentialList
+	var enough <-chan time.Time
+	for waiting := genesis.Shards; waiting > 0; {
+		select {
+		case list := <-original:
+			if waiting--; list != nil {
+				return list
+			}
+		case <-askCopies:
+			for id := uint32(1); id < genesis.Shards; id++ {
+				go func() { copies <- s.credentialsOf(ctx, genesis, id, &tampv1.ListCredentialsRequest{}) }()
+			}
+		case list := <-copies:
+			if waiting--; list != nil {
+				joined, enough = join(joined, list), cmp.Or(enough, time.After(shardPatience))
+			}
+		case <-enough:
+			return joined
+		case <-ctx.Done():
+			return joined
+		}
+	}
+	return joined
+}
+
+// join takes a credential as revoked if either list does, and as suspended only if neither can vouch for it.
+func join(a, b *tampv1.CredentialList) *tampv1.CredentialList {
+	joined, places := &tampv1.CredentialList{FromCopies: true}, map[string]int{}
+	for _, c := range slices.Concat(a.GetCredentials(), b.GetCredentials()) {
+		if i, seen := places[string(c.Digest)]; !seen {
+			places[string(c.Digest)] = len(joined.Credentials)
+			joined.Credentials = append(joined.Credentials, c)
+		} else if c.Revoked || joined.Credentials[i].Suspended {
+			joined.Credentials[i] = c
+		}
+	}
+	return joined
+}
+
+// credentialsOf returns one shard's list, or nil. This node can serve no client without a list, so if its
+// own replica is slow it asks the others as well, and takes the first answer.
+func (s *Service) credentialsOf(ctx context.Context, genesis *tampv1.Genesis, id uint32, req *tampv1.ListCredentialsRequest) *tampv1.CredentialList {
+	ctx, cancel := context.WithCancel(markRelayed(ctx, id))
+	defer cancel()
+	members := shard.Members(genesis, id)
+	answers, waiting := make(chan *tampv1.CredentialList, 1+len(members)), 1
+	go func() { answers <- s.ownCredentials(ctx, id, req) }()
+	select {
+	case list := <-answers:
+		if waiting--; list != nil {
+			return list
+		}
+	case <-time.After(ownReplicaPatience):
+	}
+	for _, member := range members {
+		if conn := s.node.Conn(member); conn != nil {
+			waiting++
+			go func() {
+				list, _ := tampv1.NewTampClient(conn).ListCredentials(ctx, req) // It is nil after any error.
+				answers <- list
+			}()
+		}
+	}
+	for range waiting {
+		if list := <-answers; list != nil {
+			return list
+		}
+	}
+	return nil
+}
+
+// ownCredentials returns nil if this node has no replica, or cannot confirm it.
+func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.ListCredentialsRequest) (list *tampv1.CredentialList) {
+	_ = s.node.Read(ctx, id, func(c *catalog.Catalog) {
+		if list = c.Credentials(); list == nil || list.Stamp == req.KnownStamp {
+			list = &tampv1.CredentialList{Stamp: list.GetStamp()}
+		}
+	})
+	return list
+}
+
+// LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.
+func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.CredentialList) {
+	// Without a replica, or before it has loaded, there is no list.
+	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) { list = c.Credentials() })
+	return list
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	maxFollowWaitMs = 60_000
+	// A waiting follower reads again this often. No signal comes from a replica that is cut off, or
+	// whose catalog a snapshot has replaced.
+	followRecheck = time.Second
+)
+
+// ListFiles implements tampv1.TampServer.
+func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
+	ctx := stream.Context()
+	return read[tampv1.Listing]{
+		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,
+		send: func(part *tampv1.Listing) error {
+			if part.Table == nil && len(part.Runs)+len(part.Replaced) == 0 {
+				return nil // A sign of life from a replica that waits.
+			}
+			return stream.Send(part)
+		},
+		local: func(shard uint32) (err error) {
+			var update catalog.Update
+			if req.Follow || req.Since != "" {
+				update, err = s.awaitUpdate(ctx, shard, req, stream.Send)
+			} else {
+				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.Image() })
+			}
+			if err != nil {
+				return err
+			}
+			return s.sendListing(update, req, stream)
+		},
+	}.ofTable(ctx, s, req.Table)
+}
+
+type changeSignal chan struct{}
+
+func (s changeSignal) Fire() { close(s) }
+
+// awaitUpdate returns once the table is not at the request's cursor, or the wait is over.
+func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, err error) {
+	since, err := catalog.ParseCursor(req.Since)
+	if err != nil {
+		return update, badRequest(err)
+	}
+	if req.WaitMs > maxFollowWaitMs {
+		return update, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
+	}
+	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
+	for {
+		changed := make(changeSignal)
+		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+			update = c.Follow(t, since)
+			changed, _ = t.Signal(changed).(changeSignal)
+		})
+		left := time.Until(end)
+		if err != nil || update.Cursor != since || left <= 0 {
+			return update, err
+		}
+		if relayed(ctx) != "" {
+			if err := send(&tampv1.Listing{}); err != nil {
+				return update, err
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(left, followRecheck)):
+		case <-ctx.Done():
+			return update, statusOfFault(ctx.Err())
+		}
+	}
+}
+
+func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
+	head := &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}
+	if update.Cursor != (catalog.Cursor{}) {
+		head.Cursor = update.Cursor.String()
+	}
+	if filter.Sequences {
+		head.Sequences = slices.Collect(update.Sequences)
+	}
+	buffer := partBuffers.Get().(*[]byte)
+	w := listingWriter{stream: stream, limit: s.longListings}
+	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
+	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
+		update.Encode(filter, &s.pieces, w.addSpan, w.addRuns)
+	}
+	if w.long {
+		defer w.limit.Release(1)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	return stream.SendMsg(codec.Encoded(w.part))
+}
+
+var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A listingWriter cuts a listing into parts.
+type listingWriter struct {
+	stream grpc.ServerStream
+	limit  *semaphore.Weighted
+	part   []byte // An encoded Listing.
+	size   int    // Of its runs and spans.
+	long   bool   // It counts against the limit.
+	err    error
+}
+
+func (w *listingWriter) addRuns(runs []byte) bool {
+	if w.makeRoom(len(runs)) {
+		w.part = append(w.part, runs...)
+	}
+	return w.err == nil
+}
+
+func (w *listingWriter) addSpan(s *tampv1.Span) bool {
+	if w.makeRoom(s.SizeVT()) {
+		w.part, w.err = codec.Append(w.part, &tampv1.Listing{Replaced: []*tampv1.Span{s}})
+	}
+	return w.err == nil
+}
+
+func (w *listingWriter) makeRoom(size int) bool {
+	if w.size == 0 || w.size+size <= partBytes {
+		w.size += size
+		return true
+	}
+	if w.long = w.long || w.limit.TryAcquire(1); !w.long {
+		w.err = statusOfRefusal(&tampv1.Refusal{
+			Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
+			Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
+		})
+		return false
+	}
+	w.err = w.stream.SendMsg(codec.Encoded(w.part))
+	w.part, w.size = w.part[:0], size
+	return w.err == nil
+}

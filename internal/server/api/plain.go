@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// BeginIngest implements tampv1.TampServer.
+func (s *Service) BeginIngest(ctx context.Context, req *tampv1.BeginIngestRequest) (*tampv1.Lease, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: req}})
+	return answer.GetLease(), err
+}
+
+// Pin implements tampv1.TampServer.
+func (s *Service) Pin(ctx context.Context, req *tampv1.PinRequest) (*tampv1.Lease, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: req}})
+	return answer.GetLease(), err
+}
+
+// Poll implements tampv1.TampServer.
+func (s *Service) Poll(ctx context.Context, req *tampv1.PollRequest) (*tampv1.Lease, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_Poll{Poll: req}})
+	if answer.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
+		return &tampv1.Lease{}, nil
+	}
+	return answer.GetLease(), err
+}
+
+// Renew implements tampv1.TampServer.
+func (s *Service) Renew(ctx context.Context, req *tampv1.RenewRequest) (*tampv1.Verdict, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_Renew{Renew: req}})
+	return answer.GetVerdict(), err
+}
+
+// Commit implements tampv1.TampServer.
+func (s *Service) Commit(ctx context.Context, req *tampv1.CommitRequest) (*tampv1.Verdict, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_Commit{Commit: req}})
+	return answer.GetVerdict(), err
+}
+
+// Release implements tampv1.TampServer.
+func (s *Service) Release(ctx context.Context, req *tampv1.ReleaseRequest) (*tampv1.Verdict, error) {
+	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_Release{Release: req}})
+	return answer.GetVerdict(), err
+}
+
+// call gives a refusal both in the answer and as the error.
+func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	call, refusal := door.CallOf(c, genesis.Shards)
+	if refusal != nil {
+		return nil, statusOfRefusal(refusal)
+	}
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
+	if err != nil {
+		return nil, err
+	}
+	answer := door.AnswerOf(outcomes[0], new(catalog.InputEncoder))
+	if answer.Refusal != nil {
+		return answer, statusOfRefusal(answer.Refusal)
+	}
+	return answer, nil
+}

@@ -1,0 +1,173 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A part of a listing has more than this in runs only if it is a single one. With their framing,
+	// most parts then fit the codec's buffers of 128 KiB.
+	partBytes = 120 << 10
+	// Each long listing holds a part or two and an old version of its table.
+	maxLongListings = 2048
+	// ListTables lets the shard's loop go on after looking at this many.
+	tablesPerVisit = 512
+
+	defaultJobs = 1000
+	maxJobs     = 10_000
+	// Below the 4 MiB that gRPC clients accept by default.
+	maxJobsBytes = 3 << 20
+)
+
+// GetTable implements tampv1.TampServer.
+func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (resp *tampv1.GetTableResponse, err error) {
+	err = read[tampv1.GetTableResponse]{
+		method: tampv1.Tamp_GetTable_FullMethodName, request: req,
+		local: func(shard uint32) error {
+			var image *catalog.JobImage
+			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
+				resp = &tampv1.GetTableResponse{Table: t.Info(), Sequence: t.Sequence(req.Producer)}
+				if req.Sketch {
+					image = t.JobImage()
+				}
+			})
+			if err == nil && req.Sketch {
+				resp.Sketch = image.Sketch(req.FirstCell)
+			}
+			return err
+		},
+		send: func(r *tampv1.GetTableResponse) error { resp = r; return nil },
+	}.ofTable(ctx, s, req.Table)
+	return resp, err
+}
+
+// ListTables implements tampv1.TampServer. It includes every table that exists throughout the call.
+func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_ListTablesServer) error {
+	ctx := stream.Context()
+	return read[tampv1.ListTablesResponse]{
+		method: tampv1.Tamp_ListTables_FullMethodName, request: req, send: stream.Send,
+		local: func(shard uint32) error { return s.sendTables(ctx, shard, req.Prefix, stream.Send) },
+	}.ofAllShards(ctx, s)
+}
+
+func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, send func(*tampv1.ListTablesResponse) error) error {
+	var after uint64
+	// A replica only moves forward, so one linearizable visit covers the later ones.
+	for visit, more := s.readShard, true; more; visit = s.node.Inspect {
+		part := &tampv1.ListTablesResponse{}
+		err := visit(ctx, shard, func(c *catalog.Catalog) {
+			seen, size := 0, 0
+			more = false
+			for t := range c.TablesAfter(after) {
+				if more = seen == tablesPerVisit || size >= partBytes; more {
+					break
+				}
+				seen, after = seen+1, t.ID()
+				if !t.Dropped() && strings.HasPrefix(t.Spec().Name, prefix) {
+					part.Tables = append(part.Tables, t.Info())
+					size += t.Spec().SizeVT()
+				}
+			}
+		})
+		if err != nil {
+			return statusOfFault(err)
+		}
+		if len(part.Tables) > 0 {
+			if err := send(part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ListJobs implements tampv1.TampServer.
+func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*tampv1.ListJobsResponse, error) {
+	if req.Limit > maxJobs {
+		return nil, badRequest(fmt.Errorf("the limit is %d jobs, and may be at most %d", req.Limit, maxJobs))
+	}
+	list := jobList{limit: int(cmp.Or(req.Limit, defaultJobs))}
+	r := read[tampv1.ListJobsResponse]{
+		method: tampv1.Tamp_ListJobs_FullMethodName, request: req,
+		local: func(shard uint32) (err error) {
+			var jobs iter.Seq[*tampv1.JobStatus]
+			var more bool
+			describe := func(c *catalog.Catalog, t *catalog.Table) {
+				jobs, more = c.Jobs(t, req, list.limit-len(list.Jobs))
+			}
+			if req.Table != "" {
+				err = s.withTable(ctx, shard, req.Table, describe)
+			} else {
+				err = statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) }))
+			}
+			if err == nil {
+				list.add(jobs, more)
+			}
+			return err
+		},
+		send: func(part *tampv1.ListJobsResponse) error { list.add(slices.Values(part.Jobs), part.More); return nil },
+	}
+	if req.Table != "" {
+		return &list.ListJobsResponse, r.ofTable(ctx, s, req.Table)
+	}
+	return &list.ListJobsResponse, r.ofAllShards(ctx, s)
+}
+
+// jobList joins the shards' answers, up to a count and a size.
+type jobList struct {
+	tampv1.ListJobsResponse
+	limit, bytes int
+}
+
+func (l *jobList) add(jobs iter.Seq[*tampv1.JobStatus], more bool) {
+	l.More = l.More || more
+	for job := range jobs {
+		if l.bytes += job.SizeVT(); len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
+			l.More = true
+			return
+		}
+		l.Jobs = append(l.Jobs, job)
+	}
+}
+
+// readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
+func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	if s.node.Reaches(shard) {
+		return s.node.Read(ctx, shard, f)
+	}
+	brief, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	err := s.node.Read(brief, shard, f)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return replica.ErrNoLeader
+	}
+	return err
+}
+
+// withTable is readShard for a table that must exist.
+func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Catalog, *catalog.Table)) error {
+	if err := catalog.CheckTableName(name); err != nil {
+		return badRequest(err)
+	}
+	found := false
+	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		if t := c.Table(name); t != nil {
+			found = true
+			f(c, t)
+		}
+	})
+	if err == nil && !found {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q", name))
+	}
+	return statusOfFault(err)
+}

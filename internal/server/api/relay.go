@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// Marks a relayed read. The receiver answers for this shard alone, and does not relay it again.
+	shardHeader = "tamp-shard"
+	// A replica that has sent nothing by now is passed over, unless it is the last one left.
+	replicaPatience = 400 * time.Millisecond
+)
+
+// read is one call that any replica of a shard can answer, in one message or several.
+type read[Resp any] struct {
+	method  string
+	request any
+	// local answers from this node's replica.
+	local func(shard uint32) error
+	// send takes each message of another node's answer.
+	send func(*Resp) error
+}
+
+// ofTable answers for the shard that holds a table.
+func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error {
+	genesis, err := s.genesis()
+	if err != nil {
+		return err
+	}
+	return r.ofShard(ctx, s, genesis, catalog.ShardOf(table, genesis.Shards))
+}
+
+// ofShard answers here if this node has a replica of the shard, and otherwise through a node that has.
+func (r read[Resp]) ofShard(ctx context.Context, s *Service, genesis *tampv1.Genesis, id uint32) error {
+	if s.node.Hosts(id) || relayed(ctx) != "" {
+		return r.local(id)
+	}
+	ctx = markRelayed(ctx, id)
+	members := shard.Members(genesis, id)
+	first := rand.IntN(len(members))
+	var err error
+	for i := range members {
+		var settled bool
+		conn := s.node.Conn(members[(first+i)%len(members)])
+		if settled, err = r.relay(ctx, conn, i == len(members)-1); settled {
+			return err
+		}
+	}
+	return status.Errorf(codes.Unavailable, "no replica of shard %d could answer, so it may have no leader; see tamp status (the last one asked: %s)",
+		id, status.Convert(err).Message())
+}
+
+// ofAllShards answers for one shard after another.
+func (r read[Resp]) ofAllShards(ctx context.Context, s *Service) error {
+	genesis, err := s.genesis()
+	if err != nil {
+		return err
+	}
+	only := relayed(ctx)
+	for id := range genesis.Shards {
+		if only != "" && only != strconv.FormatUint(uint64(id), 10) {
+			continue
+		}
+		if err := r.ofShard(ctx, s, genesis, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relay reports whether the call is settled. Once a message has been passed on, no other replica may
+// be tried: its answer could be of another version.
+func (r read[Resp]) relay(ctx context.Context, conn grpc.ClientConnInterface, last bool) (settled bool, err error) {
+	attempt, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := replicaPatience
+	if last {
+		patience *= 5
+	}
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
+
+	resp := new(Resp)
+	stream, err := conn.NewStream(attempt, &grpc.StreamDesc{ServerStreams: true}, r.method, grpc.MaxCallRecvMsgSize(MaxAnswerBytes))
+	if err == nil {
+		// A failed send shows its cause in the receive.
+		_ = stream.SendMsg(r.request)
+		err = stream.RecvMsg(resp)
+	}
+	if !silence.Stop() {
+		return false, status.Error(codes.Unavailable, "no replica of the shard answered this node; ask again, of any node")
+	}
+	if status.Code(err) == codes.Unavailable {
+		return false, err
+	}
+	for err == nil {
+		if err = r.send(resp); err == nil {
+			resp = new(Resp)
+			err = stream.RecvMsg(resp)
+		}
+	}
+	return true, ignoreEOF(err)
+}
+
+func markRelayed(ctx context.Context, shard uint32) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, shardHeader, strconv.FormatUint(uint64(shard), 10))
+}
+
+func relayed(ctx context.Context) (shard string) {
+	if values := metadata.ValueFromIncomingContext(ctx, shardHeader); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}

@@ -1,0 +1,292 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The bounds on one session. A call counts from when it is read until its answer is being sent.
+const (
+	// A poll past this is refused. Polls have their own bound because they can wait for a minute, and
+	// must not hold up results meanwhile.
+	maxPolls = 32 << 10
+	// At either of these the stream is not read, so results wait in the client and none is refused.
+	maxCalls     = 16 << 10
+	maxCallBytes = 16 << 20
+	// A request with more calls than this ends the stream.
+	maxRequestCalls = 64 << 10
+)
+
+// session joins one stream to the door. The reader submits calls, the door's loop queues outcomes, and
+// the writer sends whatever has queued as one response. The door never waits for either of the others.
+type session struct {
+	service *Service
+	stream  tampv1.Tamp_SessionServer
+	shards  uint32
+	caller  access.Caller
+	door    *node.Session
+	// Each holds at most one signal: the writer has work; the reader may have room.
+	work, room chan struct{}
+
+	mu sync.Mutex
+	// What each call at the door counts for, by id.
+	open   map[uint64]weight
+	load   load
+	queued queue
+	// Why the reader stopped: io.EOF if the client has sent its last call.
+	readErr error
+	closed  bool
+}
+
+type weight struct {
+	bytes int32
+	poll  bool
+}
+
+type load struct{ polls, calls, bytes int }
+
+func (l *load) add(w weight, sign int) {
+	if w.poll {
+		l.polls += sign
+		return
+	}
+	l.calls += sign
+	l.bytes += sign * int(w.bytes)
+}
+
+// queue is what waits for the writer.
+type queue struct {
+	outcomes []*wire.Outcome
+	// Calls that never reached the door.
+	refused []*tampv1.Answer
+	// The door has spoken, so a response is due even if it has no answers.
+	due       bool
+	elsewhere bool
+}
+
+// Session implements tampv1.TampServer. The handler's goroutine is the writer.
+func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
+	genesis, err := s.genesis()
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return ignoreEOF(err)
+	}
+	if first.Session == 0 {
+		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
+	}
+	se := &session{
+		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()),
+		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
+		open: make(map[uint64]weight),
+	}
+	if se.door, err = s.node.OpenSession(first.Session, se.caller.Owner, se.deliver); err != nil {
+		return statusOfFault(err)
+	}
+	defer se.close()
+	go func() {
+		err := se.read(first)
+		se.mu.Lock()
+		se.readErr = err
+		se.mu.Unlock()
+		signal(se.work)
+	}()
+	return se.write()
+}
+
+// ownerOf names the caller's credential.
+func ownerOf(ctx context.Context) uint64 { return access.CallerOf(ctx).Owner }
+
+func (se *session) read(req *tampv1.SessionRequest) (err error) {
+	for err == nil {
+		if len(req.Calls) > maxRequestCalls {
+			return badRequest(fmt.Errorf("a request has %d calls and the limit is %d; send them in several", len(req.Calls), maxRequestCalls))
+		}
+		if err = se.submit(req.Calls); err == nil {
+			req, err = se.stream.Recv()
+		}
+	}
+	return err
+}
+
+// submit hands one request to the door whole, so that a slot's commit and its next poll ride one log
+// entry. It returns when the session has room for another.
+func (se *session) submit(requested []*tampv1.Call) error {
+	calls := make([]door.Call, 0, len(requested))
+	weights := make([]weight, 0, len(requested))
+	var refused []*tampv1.Answer
+	for _, c := range requested {
+		call, refusal := door.CallOf(c, se.shards)
+		if denial := se.caller.Refusal(c); denial != nil {
+			refusal = denial
+		}
+		if refusal != nil {
+			refused = append(refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
+			continue
+		}
+		calls = append(calls, call)
+		weights = append(weights, weight{bytes: int32(c.SizeVT()), poll: c.GetPoll() != nil})
+	}
+
+	se.mu.Lock()
+	admitted := calls[:0]
+	for i, call := range calls {
+		if refusal := se.admit(call.ID, weights[i]); refusal != nil {
+			refused = append(refused, &tampv1.Answer{Id: call.ID, Refusal: refusal})
+		} else {
+			admitted = append(admitted, call)
+		}
+	}
+	// A client that leaves a response untaken gets no credit for pinging, so the door stops giving it jobs.
+	deaf := len(requested) == 0 && se.queued.due
+	se.queued.refused = append(se.queued.refused, refused...)
+	full := se.full()
+	se.mu.Unlock()
+
+	if len(refused) > 0 {
+		signal(se.work)
+	}
+	if !deaf {
+		se.door.Submit(admitted)
+	}
+	for full {
+		select {
+		case <-se.room:
+		case <-se.stream.Context().Done():
+			return statusOfFault(se.stream.Context().Err())
+		}
+		se.mu.Lock()
+		full = se.full()
+		se.mu.Unlock()
+	}
+	return nil
+}
+
+// admit needs the lock.
+func (se *session) admit(id uint64, w weight) *tampv1.Refusal {
+	if _, ok := se.open[id]; ok {
+		return &tampv1.Refusal{
+			Code:   tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
+			Reason: fmt.Sprintf("call %d is still unanswered; give each call a new id", id),
+		}
+	}
+	if w.poll && se.load.polls >= maxPolls {
+		return &tampv1.Refusal{
+			Code:         tampv1.RefusalCode_REFUSAL_CODE_THROTTLED,
+			Reason:       fmt.Sprintf("this session has %d polls waiting, which is the limit; open another", maxPolls),
+			RetryAfterMs: 1000,
+		}
+	}
+	se.open[id] = w
+	se.load.add(w, +1)
+	return nil
+}
+
+// full needs the lock.
+func (se *session) full() bool {
+	return se.load.calls+len(se.queued.refused) >= maxCalls || se.load.bytes >= maxCallBytes
+}
+
+// deliver runs on the door's loop.
+func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
+	se.mu.Lock()
+	closed := se.closed
+	if !closed {
+		se.queued.outcomes = append(se.queued.outcomes, outcomes...)
+		se.queued.due, se.queued.elsewhere = true, elsewhere
+	}
+	se.mu.Unlock()
+	if closed {
+		se.service.handBack(se.caller.Owner, outcomes)
+	}
+	signal(se.work)
+}
+
+func (se *session) write() error {
+	var batch queue
+	for {
+		select {
+		case <-se.work:
+		case <-se.stream.Context().Done():
+			return statusOfFault(se.stream.Context().Err())
+		}
+		clear(batch.outcomes)
+		se.mu.Lock()
+		batch, se.queued = se.queued, queue{outcomes: batch.outcomes[:0], elsewhere: se.queued.elsewhere}
+		for _, o := range batch.outcomes {
+			if w, ok := se.open[o.Id]; ok {
+				delete(se.open, o.Id)
+				se.load.add(w, -1)
+			}
+		}
+		readErr, unanswered := se.readErr, se.load.calls
+		se.mu.Unlock()
+		signal(se.room)
+
+		if batch.due || len(batch.refused) > 0 {
+			if err := se.send(&batch); err != nil {
+				return err
+			}
+		}
+		// A client that has sent its last call still hears every answer, but its polls are given up.
+		if readErr != nil && (unanswered == 0 || !errors.Is(readErr, io.EOF)) {
+			return ignoreEOF(readErr)
+		}
+	}
+}
+
+// send encodes one response at a time, since grants are far larger than their outcomes.
+func (se *session) send(batch *queue) error {
+	refused, outcomes := batch.refused, batch.outcomes
+	for {
+		r := responses.Get().(*response)
+		nRefused, nOutcomes, err := r.fill(batch.elsewhere, refused, outcomes)
+		if err == nil {
+			err = se.stream.SendMsg(codec.Encoded(r.encoded))
+		}
+		responses.Put(r)
+		if err != nil {
+			se.service.handBack(se.caller.Owner, outcomes)
+			return err
+		}
+		if refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]; len(refused)+len(outcomes) == 0 {
+			return nil
+		}
+	}
+}
+
+func (se *session) close() {
+	se.door.Close()
+	se.mu.Lock()
+	se.closed = true
+	unsent := se.queued.outcomes
+	se.queued = queue{}
+	se.mu.Unlock()
+	se.service.handBack(se.caller.Owner, unsent)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/server/overview"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A paused member accepts connections and never answers.
+const memberPatience = time.Second
+
+// Status implements tampv1.TampServer.
+func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
+	if req.Detail && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the detail describes tables, so it needs the role reader, writer or admin")
+	}
+	own := s.node.Status()
+	if req.Detail {
+		own.Detail = s.node.Detail(ctx, req.Table)
+	}
+	return own, nil
+}
+
+// Overview implements tampv1.TampServer.
+func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*tampv1.ClusterStatus, error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	if err := catalog.CheckTableName(req.Table); req.Table != "" && err != nil {
+		return nil, badRequest(err)
+	}
+	members := make([]*tampv1.MemberStatus, len(genesis.Members))
+	var asking sync.WaitGroup
+	for i, m := range genesis.Members {
+		asking.Go(func() { members[i] = s.askMember(ctx, m, &tampv1.StatusRequest{Detail: true, Table: req.Table}) })
+	}
+	asking.Wait()
+	cluster, err := overview.Join(genesis, members, req.Table)
+	if err != nil {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, err.Error())
+	}
+	cluster.Id = s.node.ID()
+	return cluster, nil
+}
+
+func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.StatusRequest) *tampv1.MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	member := &tampv1.MemberStatus{Name: m.Name, Address: s.node.Address(m.Id)}
+	var err error
+	if m.Id == s.node.ID() {
+		member.Status, err = s.Status(ctx, req)
+	} else {
+		member.Status, err = tampv1.NewTampClient(s.node.Conn(m.Id)).Status(ctx, req, grpc.MaxCallRecvMsgSize(MaxAnswerBytes))
+	}
+	switch text := status.Convert(err).Message(); {
+	case strings.Contains(text, syscall.ECONNREFUSED.Error()): // gRPC gives the cause only as text.
+		member.Error = "nothing is listening at " + member.Address
+	case status.Code(err) == codes.DeadlineExceeded:
+		member.Error = "it does not answer"
+	default:
+		member.Error = text
+	}
+	return member
+}

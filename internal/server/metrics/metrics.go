@@ -1,0 +1,158 @@
+// Package metrics shows a node's status to Prometheus. It keeps nothing, so the commit path pays nothing for it.
+//
+// The only labels are the shard, the format and the build, so no number of tables or workers adds a series.
+package metrics
+
+import (
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A leader whose loop has been stuck this long has been replaced, and its figures would count twice.
+const maxLeaderAgeMs = 1000
+
+// Handler serves the status, with detail, that a function returns.
+func Handler(status func() *tampv1.NodeStatus) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(status), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16})
+}
+
+type collector func() *tampv1.NodeStatus
+
+// Describe gives nothing, since the series depend on what the node leads.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	status := c()
+	s := sink{out: out}
+	s.node(status)
+	for _, shard := range status.Shards {
+		s := s.with("shard", strconv.Itoa(int(shard.Shard)))
+		leads := shard.State == tampv1.ReplicaState_REPLICA_STATE_LEADER && shard.AgeMs < maxLeaderAgeMs
+		s.gauge("leader", "1 if this node leads the shard.", one(leads))
+		s.replica(shard)
+		if leads {
+			s.leader(shard, status.Genesis.Replicas)
+		}
+	}
+}
+
+func (s sink) node(status *tampv1.NodeStatus) {
+	s.with("build", status.Build).gauge("build_info", "1, with this binary's build.", 1)
+	s.gauge("ready", "1 if this node is fit to serve, as /readyz says.", one(status.Unfit == ""))
+	s.gauge("sessions", "Client sessions at this node's door.", float64(status.Sessions))
+	s.gauge("idle_slots", "Polls that wait at this node's door.", float64(status.WaitingSlots))
+	detail := status.Detail
+	if detail.GetCommitSeconds() == nil {
+		return
+	}
+	var workers, slots, blocked float64
+	for _, w := range detail.Workers {
+		if catalog.Blocked(status.Settings, w.Build) {
+			blocked++
+		} else {
+			workers, slots = workers+1, slots+float64(w.Slots)
+		}
+	}
+	s.gauge("workers", "Workers at this node's door, apart from blocked ones.", workers)
+	s.gauge("worker_slots", "The slots of those workers.", slots)
+	s.gauge("blocked_workers", "Workers at this node's door whose build is blocked.", blocked)
+	s.histogram("commit_seconds", "From a result's arrival at this node until its verdict.", detail.CommitSeconds)
+	s.histogram("start_delay_seconds", "From the change that made a job possible until it was planned.", detail.StartDelaySeconds)
+	s.histogram("batch_commands", "Commands in each log entry that this node proposed.", detail.BatchCommands)
+}
+
+func (s sink) replica(shard *tampv1.ShardStatus) {
+	recovering := shard.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
+	s.gauge("recovering", "1 if this replica is recovering.", one(recovering))
+	s.gauge("term", "This replica's Raft term.", float64(shard.Term))
+	s.gauge("applied_index", "The last log entry that this replica applied.", float64(shard.AppliedIndex))
+	s.gauge("disk_wait_seconds", "The age of the write to disk that is under way.", float64(shard.DiskWaitMs)/1000)
+	s.gauge("loop_wait_seconds", "The time since this replica's loop last ran.", float64(shard.AgeMs)/1000)
+	s.counter("syncs", "Synced writes to the log.", shard.Syncs)
+	s.counter("snapshots", "Snapshots saved.", shard.Snapshots)
+	s.counter("throttled_calls", "Requests for a lease that this node turned away for now.", shard.ThrottledCalls)
+	if recovering {
+		return // Its totals start again from a snapshot, which would look like a reset.
+	}
+	s.counter("committed_jobs", "Jobs that the shard has committed. Every replica counts them.", shard.CommittedJobs)
+	s.counter("retired_files", "Input files less output files. Every replica counts them.", shard.RetiredFiles)
+	s.counter("expired_leases", "Leases that ran out. Every replica counts them.", shard.ExpiredLeases)
+	s.counter("ingested_bytes", "Bytes that writers committed. Every replica counts them.", shard.IngestedBytes)
+	s.counter("merged_bytes", "Bytes that workers committed. Every replica counts them.", shard.MergedBytes)
+}
+
+// leader gives what only the leader reports, so that a plain sum is the cluster's figure.
+func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
+	s.gauge("tables", "Tables.", float64(shard.Tables))
+	s.gauge("files", "Live files.", float64(shard.Files))
+	s.gauge("backlog_runs", "Runs that merging can still remove.", float64(shard.BacklogRuns))
+	s.gauge("running_jobs", "Jobs with an open lease.", float64(shard.RunningJobs))
+	s.gauge("waiting_jobs", "Jobs between attempts.", float64(shard.WaitingJobs))
+	s.gauge("failing_jobs", "Jobs that have failed three times or more.", float64(shard.FailingJobs))
+	s.gauge("quarantined_runs", "Runs that are set aside for a bad file.", float64(shard.QuarantinedRuns))
+	s.gauge("open_leases", "Attempts, ingests and pins.", float64(shard.OpenLeases))
+	s.gauge("garbage_files", "Replaced files that are not yet deleted.", float64(shard.GarbageFiles))
+	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
+	s.gauge("held_files", "Replaced files that are kept because their outputs are missing, or the store refuses to delete them.", float64(shard.HeldFiles))
+	s.gauge("stalled_retentions", "Tables whose retention waits for an operator.", float64(shard.StalledRetentions))
+	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
+	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
+	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
+	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(int(replicas)-1-len(shard.KeepingUp)))
+	for _, format := range shard.ReadyFormats {
+		s.with("format", format).gauge("job_ready", "1 if a job of this format could start now. Otherwise absent.", 1)
+	}
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// A sink emits series that share labels.
+type sink struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s sink) with(name, value string) sink {
+	labels := prometheus.Labels{name: strings.ToValidUTF8(value, "?")}
+	maps.Copy(labels, s.labels)
+	return sink{s.out, labels}
+}
+
+func (s sink) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("tamp_"+name, help, nil, s.labels)
+}
+
+func (s sink) gauge(name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (s sink) counter(name, help string, value uint64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name+"_total", help), prometheus.CounterValue, float64(value))
+}
+
+func (s sink) histogram(name, help string, h *tampv1.Histogram) {
+	var count uint64
+	atMost := map[float64]uint64{}
+	for i, n := range h.Counts {
+		if count += n; i < len(h.Bounds) {
+			atMost[h.Bounds[i]] = count
+		}
+	}
+	s.out <- prometheus.MustNewConstHistogram(s.describe(name, help), count, h.Sum, atMost)
+}

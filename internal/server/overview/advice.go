@@ -1,0 +1,235 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// shards words a list of shards: "shard 2", "shards 0, 1 and 4", or "9 shards".
+func shards(ids []uint32) string {
+	if len(ids) > 4 {
+		return fmt.Sprint(len(ids), " shards")
+	}
+	words := make([]string, len(ids))
+	for i, id := range ids {
+		words[i] = fmt.Sprint(id)
+	}
+	return english.PluralWord(len(ids), "shard", "") + " " + english.WordSeries(words, "and")
+}
+
+// Two of unsound's answers, which its callers tell from the rest.
+const (
+	isRecovering = "is recovering"
+	isBehind     = "is behind"
+)
+
+// unsound says why a member cannot be counted on for a shard, or returns "".
+func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
+	m, own := c.Members[member-1], c.replica(member, leader.Shard)
+	switch {
+	case own == nil:
+		return "is down"
+	case own.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING:
+		return isRecovering
+	case m.Status.Unfit != "":
+		return "is not ready"
+	case member != leader.Leader && (own.Leader != leader.Leader || !slices.Contains(leader.KeepingUp, member)):
+		return isBehind
+	}
+	return ""
+}
+
+// stopRisk allows a stop only if each of the member's shards keeps a majority that is sound now.
+func (c *cluster) stopRisk(member uint64) string {
+	var reasons []string
+	affected := map[string][]uint32{}
+	for id := range c.Genesis.Shards {
+		if group := shard.Members(c.Genesis, id); slices.Contains(group, member) {
+			if why := c.shardRisk(member, group, find(c.Shards, id)); why != "" {
+				if affected[why] == nil {
+					reasons = append(reasons, why)
+				}
+				affected[why] = append(affected[why], id)
+			}
+		}
+	}
+	for i, why := range reasons {
+		reasons[i] = shards(affected[why]) + " " + why
+	}
+	return strings.Join(reasons, "; ")
+}
+
+func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardStatus) string {
+	if len(group) == 1 {
+		return "would have no replica left"
+	}
+	if !leads(leader) {
+		return "cannot be judged without a leader"
+	}
+	var unsound []string
+	recovering := false
+	for _, other := range group {
+		if why := c.unsound(other, leader); why != "" && other != member {
+			unsound = append(unsound, c.Members[other-1].Name+" "+why)
+			recovering = recovering || why == isRecovering
+		}
+	}
+	switch {
+	case len(group)-1-len(unsound) <= len(group)/2:
+		return "would lose the majority, since " + english.WordSeries(unsound, "and")
+	case recovering:
+		return "would hold up a recovery, since " + english.WordSeries(unsound, "and")
+	}
+	return ""
+}
+
+func (c *cluster) warn() {
+	warn := func(format string, args ...any) { c.Warnings = append(c.Warnings, fmt.Sprintf(format, args...)) }
+	var leaderless []uint32
+	behind := make([][]uint32, len(c.Members))
+	for id := range c.Genesis.Shards {
+		s := find(c.Shards, id)
+		if !leads(s) {
+			leaderless = append(leaderless, id)
+			continue
+		}
+		for _, member := range shard.Members(c.Genesis, id) {
+			if c.unsound(member, s) == isBehind {
+				behind[member-1] = append(behind[member-1], id)
+			}
+		}
+	}
+	if len(leaderless) > 0 {
+		warn("There is no leader for %s. A majority of a shard's members must be up, connected and recovered.", shards(leaderless))
+	}
+	for i, m := range c.Members {
+		switch recovery := Recovery(m.Status); {
+		case m.Status == nil:
+			warn("%s is down: %s", m.Name, m.Error)
+		case recovery != "":
+			warn("%s %s.", m.Name, recovery)
+		case m.Status.Unfit != "" && len(leaderless) == 0:
+			warn("%s is not ready: %s.", m.Name, m.Status.Unfit)
+		case len(behind[i]) > 0:
+			warn("%s is behind in %s.", m.Name, shards(behind[i]))
+		}
+	}
+	for _, s := range c.Shards {
+		if s.BackupFailure != "" {
+			warn("The latest backup failed: %s.", s.BackupFailure)
+		}
+		if s.Throttled != "" {
+			warn("Shard %d is slowing grants: %s.", s.Shard, s.Throttled)
+		}
+	}
+	for _, format := range c.unservedFormats() {
+		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
+	}
+	t := c.Totals
+	if n := t.QuarantinedRuns; n > 0 {
+		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))
+	} else if n := t.FailingJobs; n > 0 {
+		warn(`Failing again and again: %s. See "tamp jobs --failing".`, english.Plural(int(n), "job", ""))
+	}
+	if n := t.StalledRetentions; n > 0 {
+		warn(`Nothing expires in %s, because a clock has jumped or the cluster was down for long. See "Retention has stalled" in the runbook.`,
+			english.Plural(int(n), "table", ""))
+	}
+	if n := t.HeldFiles; n > 0 {
+		warn(`Kept because the outputs that replaced them are missing, or the store refuses to delete them: %s. See "Garbage is held" in the runbook.`,
+			english.Plural(int(n), "file", ""))
+	}
+}
+
+func (c *cluster) unservedFormats() (formats []string) {
+	for _, s := range c.Shards {
+		formats = append(formats, s.ReadyFormats...)
+	}
+	slices.Sort(formats)
+	return slices.DeleteFunc(slices.Compact(formats), func(format string) bool {
+		return slices.ContainsFunc(c.workers, func(w *tampv1.Worker) bool { return !w.Blocked && slices.Contains(w.Formats, format) })
+	})
+}
+
+// Recovery completes a sentence about a node, or is empty if none of its replicas is recovering.
+func Recovery(node *tampv1.NodeStatus) string {
+	i := slices.IndexFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool { return s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING })
+	if i < 0 {
+		return ""
+	}
+	var missing []string
+	for _, member := range node.Genesis.Members {
+		if slices.ContainsFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return slices.Contains(s.WaitingFor, member.Id) }) {
+			missing = append(missing, member.Name)
+		}
+	}
+	text := isRecovering
+	if len(missing) > 0 {
+		text += ", and waits for " + english.WordSeries(missing, "and")
+	}
+	if s := node.Shards[i]; s.Recovery != "" {
+		text += fmt.Sprintf(". Shard %d: %s", s.Shard, s.Recovery)
+	}
+	return text
+}
+
+// diagnose adds what the doors know to the leader's findings. It returns nil if there is no such table.
+func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
+	id := catalog.ShardOf(table, c.Genesis.Shards)
+	var d *tampv1.Diagnosis
+	if leader := find(c.Shards, id); leads(leader) {
+		d = c.Members[leader.Leader-1].Status.GetDetail().GetDiagnosis()
+	}
+	if d == nil {
+		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{
+			Kind: tampv1.FindingKind_FINDING_KIND_NO_LEADER,
+			Text: fmt.Sprintf("Its shard, %d, has no leader, so nothing can start or commit.", id),
+		}}}
+	}
+	if d.Table == nil {
+		return nil
+	}
+	for _, f := range d.Findings {
+		if f.Kind == tampv1.FindingKind_FINDING_KIND_READY {
+			c.explainWait(f, d.Table)
+		}
+	}
+	slices.SortStableFunc(d.Findings, func(a, b *tampv1.Finding) int { return cmp.Compare(a.Kind, b.Kind) })
+	return d
+}
+
+// explainWait says why a job that is ready has no slot.
+func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
+	format := table.GetSpec().GetFormat()
+	var slots, idle uint32
+	var blocked *tampv1.Worker
+	for _, w := range c.workers {
+		switch {
+		case !slices.Contains(w.Formats, format):
+		case w.Blocked:
+			blocked = w
+		default:
+			slots, idle = slots+w.Slots, idle+w.IdleSlots
+		}
+	}
+	switch {
+	case slots == 0 && blocked != nil:
+		f.Kind = tampv1.FindingKind_FINDING_KIND_BUILD_BLOCKED
+		f.Text = fmt.Sprintf(`A job is ready, but every worker for the format %q has a blocked build, such as %q. Deploy another, or use "tamp build unblock".`,
+			format, blocked.Build)
+	case slots == 0:
+		f.Kind = tampv1.FindingKind_FINDING_KIND_NO_WORKER
+		f.Text = fmt.Sprintf("A job is ready, but no worker is asking for the format %q. Start one.", format)
+	default:
+		f.Text = fmt.Sprintf("A job is ready, and waits its turn. Slots for the format %q: %d, of which %d are idle. If this lasts, add workers.",
+			format, slots, idle)
+	}
+}

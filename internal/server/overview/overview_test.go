@@ -1,0 +1,98 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/shard"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type members []*tampv1.MemberStatus
+
+// healthy returns the answers of a cluster in which each shard has its preferred leader and a backlog of 10.
+func healthy(nodes int, shards, replicas uint32) (*tampv1.Genesis, members) {
+	genesis := &tampv1.Genesis{ClusterId: 1, Shards: shards, Replicas: replicas}
+	var all members
+	for i := range nodes {
+		id, name := uint64(i+1), fmt.Sprint("n", i+1)
+		genesis.Members = append(genesis.Members, &tampv1.Member{Id: id, Name: name})
+		all = append(all, &tampv1.MemberStatus{Name: name, Status: &tampv1.NodeStatus{Genesis: genesis, Id: id, Ready: true}})
+	}
+	for id := range shards {
+		group := shard.Members(genesis, id)
+		for i, member := range group {
+			s := &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_FOLLOWER, Leader: group[0], Term: 1, BacklogRuns: 10}
+			if i == 0 {
+				s.State, s.KeepingUp = tampv1.ReplicaState_REPLICA_STATE_LEADER, slices.Clone(group[1:])
+			}
+			all[member-1].Status.Shards = append(all[member-1].Status.Shards, s)
+		}
+	}
+	return genesis, all
+}
+
+func (m members) down(i int) { m[i-1].Status, m[i-1].Error = nil, "gone" }
+
+func (m members) recovering(i int) {
+	m[i-1].Status.Shards[0].State = tampv1.ReplicaState_REPLICA_STATE_RECOVERING
+}
+
+func TestAStopIsAllowedOnlyIfEveryShardKeepsASoundMajority(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes            int
+		shards, replicas uint32
+		fault            func(members)
+		mayStop          string
+	}{
+		"healthy":                  {3, 9, 3, func(members) {}, "n1 n2 n3"},
+		"alone":                    {1, 1, 1, func(members) {}, ""},
+		"one down":                 {3, 1, 3, func(m members) { m.down(3) }, "n3"},
+		"one recovering":           {3, 1, 3, func(m members) { m.recovering(2) }, "n2"},
+		"one with a stalled disk":  {3, 3, 3, func(m members) { m[1].Status.Unfit = "disk" }, "n2"},
+		"one wiped":                {3, 1, 3, func(m members) { m[1].Status = &tampv1.NodeStatus{} }, "n2"},
+		"one behind in one shard":  {3, 9, 3, func(m members) { m[0].Status.Shards[0].KeepingUp = []uint64{2} }, "n3"},
+		"no leader":                {3, 1, 3, func(m members) { m.down(1) }, ""},
+		"one of five down":         {5, 1, 5, func(m members) { m.down(5) }, "n1 n2 n3 n4 n5"},
+		"two of five down":         {5, 1, 5, func(m members) { m.down(4); m.down(5) }, "n4 n5"},
+		"one of five recovering":   {5, 1, 5, func(m members) { m.recovering(5) }, "n5"},
+		"one down in other groups": {6, 2, 3, func(m members) { m.down(6) }, "n1 n2 n3 n6"},
+	} {
+		genesis, all := healthy(c.nodes, c.shards, c.replicas)
+		c.fault(all)
+		status, _ := Join(genesis, all, "")
+		var mayStop []string
+		for _, m := range status.Members {
+			if m.StopRisk == "" {
+				mayStop = append(mayStop, m.Name)
+			}
+		}
+		if got := strings.Join(mayStop, " "); got != c.mayStop {
+			t.Errorf("%s: %q may stop, not %q", name, got, c.mayStop)
+		}
+		if quiet := len(status.Warnings) == 0; quiet != (name == "healthy" || name == "alone") {
+			t.Errorf("%s: the warnings are %q", name, status.Warnings)
+		}
+	}
+}
+
+func TestEachShardAndWorkerCountsOnce(t *testing.T) {
+	genesis, all := healthy(5, 9, 3)
+	all[0].Status.Detail = &tampv1.NodeDetail{Workers: []*tampv1.Worker{{Name: "moved", Slots: 4, SilentMs: 900, Door: "n1"}}}
+	all[1].Status.Detail = &tampv1.NodeDetail{Workers: []*tampv1.Worker{{Name: "moved", Slots: 4, Door: "n2"}}}
+	status, _ := Join(genesis, all, "")
+	if status.Totals.BacklogRuns != 90 || status.Slots != 4 || status.WorkerCount != 1 || status.Workers[0].Door != "n2" {
+		t.Fatalf("got %v and %v", status.Totals, status.Workers)
+	}
+}
+
+func TestATableWithoutALeaderIsNotSaidToBeMissing(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	all.down(1)
+	status, err := Join(genesis, all, "t")
+	if err != nil || status.Diagnosis.Findings[0].Kind != tampv1.FindingKind_FINDING_KIND_NO_LEADER {
+		t.Fatalf("got %v, %v", status.GetDiagnosis(), err)
+	}
+}
