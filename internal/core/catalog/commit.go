@@ -97,7 +97,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 }
 
 func dropped(d *tampv1.Drops) bool {
-	return d.GetOverwritten() != 0 || d.GetTombstones() != 0 || d.GetDigest() != 0
+	return d.GetOverwritten() != 0 || d.GetTombstones() != 0 || d.GetDigest() != 0 || d.GetColumnDigest() != 0
 }
 
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.Outcome {
@@ -133,61 +133,5 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 	c.totals.CommittedJobs++
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
-	return nil
-}
-
-// contents is what some runs hold.
-type contents struct {
-	size
-	digest         uint64
-	allDigests     bool
-	minKey, maxKey string
-}
-
-func sumRuns(packed string) contents {
-	sum := contents{allDigests: true}
-	for run := range eachRun(packed) {
-		sum.count(run, nil)
-	}
-	return sum
-}
-
-// count also appends each file's origin and name to names, unless that is nil.
-func (sum *contents) count(run *Run, names *[]byte) {
-	sum.runs++
-	sum.bytes += run.Bytes
-	var f file
-	for r, _ := run.build(); r.more(); {
-		if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
-			sum.minKey = f.minKey
-		}
-		sum.maxKey = max(sum.maxKey, f.maxKey)
-		sum.files++
-		sum.rows += f.rows
-		sum.digest += f.digest
-		sum.allDigests = sum.allDigests && f.hasDigest
-		if names != nil {
-			*names = appendString(appendOrigin(*names, run.origin()), f.name)
-		}
-	}
-}
-
-// checkConservation catches a skipped, cut or repeated input. It cannot catch a worker that lies.
-func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Outcome {
-	droppedRows := drops.GetOverwritten() + drops.GetTombstones()
-	switch {
-	case dropped(drops) && j.Table.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY:
-		return invalid("an append-only table drops no rows")
-	case drops.GetTombstones() > 0 && !j.mayDropTombstones:
-		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
-	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
-		return invalid("the outputs have keys outside the inputs' range")
-	case in.allDigests && !out.allDigests:
-		return invalid("an output has no digest, though every input has one")
-	case out.rows+droppedRows != in.rows:
-		return invalid("rows do not add up: %d in, %d out and %d dropped", in.rows, out.rows, droppedRows)
-	case in.allDigests && out.digest+drops.GetDigest() != in.digest:
-		return invalid("row digests do not add up: the outputs and drops are not the inputs' rows")
-	}
 	return nil
 }

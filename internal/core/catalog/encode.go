@@ -75,10 +75,20 @@ func (e *runEncoder) appendFile(b []byte, f *file) []byte {
 	b = append(append(b, e.prefix...), f.name...)
 	b = appendNumberField(appendNumberField(b, 2, f.bytes), 3, f.rows)
 	b = appendTextField(appendTextField(b, 4, f.minKey), 5, f.maxKey)
-	if f.hasDigest {
+	if f.has(hasDigest) {
 		b = binary.LittleEndian.AppendUint64(append(b, tag(6, protowire.Fixed64Type)), f.digest)
 	}
-	return appendTextField(b, 7, f.blob)
+	b = appendTextField(b, 7, f.blob)
+	if f.has(hasChecksum) {
+		b = binary.LittleEndian.AppendUint32(append(b, tag(8, protowire.Fixed32Type)), f.checksum)
+	}
+	if f.has(hasColumnDigest) {
+		b = binary.LittleEndian.AppendUint64(append(b, tag(9, protowire.Fixed64Type)), f.columnDigest)
+	}
+	if f.has(hasTombstones) {
+		b = binary.AppendUvarint(append(b, tag(10, protowire.VarintType)), f.tombstones)
+	}
+	return b
 }
 
 // tag is one byte for fields up to 15.

@@ -52,7 +52,7 @@ func (c *Catalog) leaving(packed string) *leavingRuns {
 }
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
-	*l = leavingRuns{contents: contents{allDigests: true}, packed: packed, names: l.names[:0]}
+	*l = leavingRuns{packed: packed, names: l.names[:0]}
 	for run := range eachRun(packed) {
 		if inBackup(holds, run) {
 			l.count(run, nil)

@@ -88,6 +88,8 @@ func checkInRun(files []*tampv1.File, i int) error {
 	switch f := files[i]; {
 	case f.GetRows() == 0 || f.GetBytes() == 0:
 		return fmt.Errorf("%q has no rows or no bytes: leave an empty file out", f.GetPath())
+	case f.GetTombstones() > f.GetRows():
+		return fmt.Errorf("%q has more tombstones than rows: a tombstone counts as a row", f.GetPath())
 	case bytes.Compare(f.GetMinKey(), f.GetMaxKey()) > 0:
 		return fmt.Errorf("%q has a min key above its max key", f.GetPath())
 	case i > 0 && bytes.Compare(files[i-1].GetMaxKey(), f.GetMinKey()) >= 0:

@@ -52,7 +52,7 @@ type origin struct {
 // A Run is a view of one packed record:
 //
 //	length, partition, window, position, bytes, incarnation (4 bytes), counter, build, files
-//	file: name, bytes, rows, min key, max key, digest length (0 or 8), digest, blob
+//	file: name, bytes, rows, min key, max key, flags, the optional fields that the flags name, blob
 //
 // Numbers are varints, and strings follow their lengths. A path is made from the origin and the name.
 type Run struct {
@@ -68,9 +68,48 @@ type file struct {
 	name           string
 	bytes, rows    uint64
 	minKey, maxKey string
-	hasDigest      bool
+	flags          fileFlags
 	digest         uint64
+	checksum       uint32
+	columnDigest   uint64
+	tombstones     uint64
 	blob           string
+}
+
+// fileFlags say which optional fields a packed file has. The values are stored. Format version 1 had
+// the digest's length here, 0 or 8, so its files read as they are.
+type fileFlags uint64
+
+const (
+	hasChecksum     fileFlags = 1
+	hasColumnDigest fileFlags = 2
+	hasTombstones   fileFlags = 4
+	hasDigest       fileFlags = 8
+)
+
+func (f *file) has(flag fileFlags) bool { return f.flags&flag != 0 }
+
+// appendOptional packs a file's flags and the fields that they name.
+func appendOptional(b []byte, f *tampv1.File) []byte {
+	at := len(b)
+	b = append(b, 0)
+	if f.Digest != nil {
+		b[at] |= byte(hasDigest)
+		b = binary.LittleEndian.AppendUint64(b, f.GetDigest())
+	}
+	if f.Checksum != nil {
+		b[at] |= byte(hasChecksum)
+		b = binary.LittleEndian.AppendUint32(b, f.GetChecksum())
+	}
+	if f.ColumnDigest != nil {
+		b[at] |= byte(hasColumnDigest)
+		b = binary.LittleEndian.AppendUint64(b, f.GetColumnDigest())
+	}
+	if f.Tombstones != nil {
+		b[at] |= byte(hasTombstones)
+		b = binary.AppendUvarint(b, f.GetTombstones())
+	}
+	return b
 }
 
 // appendRun packs a run whose paths all start with prefixLen bytes of prefix.
@@ -89,11 +128,7 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 		b = binary.AppendUvarint(b, f.GetRows())
 		b = appendString(b, f.GetMinKey())
 		b = appendString(b, f.GetMaxKey())
-		if f.Digest == nil {
-			b = append(b, 0)
-		} else {
-			b = binary.LittleEndian.AppendUint64(append(b, 8), f.GetDigest())
-		}
+		b = appendOptional(b, f)
 		b = appendString(b, f.GetBlob())
 	}
 	return frame(b, start)
@@ -131,9 +166,19 @@ func (r *reader) file(f *file) {
 	f.rows = r.uvarint()
 	f.minKey = r.take(r.uvarint())
 	f.maxKey = r.take(r.uvarint())
-	f.digest = 0
-	if f.hasDigest = r.uvarint() != 0; f.hasDigest {
+	f.flags = fileFlags(r.uvarint())
+	f.digest, f.checksum, f.columnDigest, f.tombstones = 0, 0, 0, 0
+	if f.has(hasDigest) {
 		f.digest = r.fixed64()
+	}
+	if f.has(hasChecksum) {
+		f.checksum = r.fixed32()
+	}
+	if f.has(hasColumnDigest) {
+		f.columnDigest = r.fixed64()
+	}
+	if f.has(hasTombstones) {
+		f.tombstones = r.uvarint()
 	}
 	f.blob = r.take(r.uvarint())
 }

@@ -376,8 +376,11 @@ type Job struct {
 	Inputs []*Run `protobuf:"bytes,3,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// True if the job holds its cell's oldest run.
 	MayDropTombstones bool `protobuf:"varint,4,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rising. No output may hold both a key below one of these and a key at or above it.
+	// Only a poll with honours_cuts is given a job that has any.
+	CutKeys       [][]byte `protobuf:"bytes,5,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -436,6 +439,13 @@ func (x *Job) GetMayDropTombstones() bool {
 		return x.MayDropTombstones
 	}
 	return false
+}
+
+func (x *Job) GetCutKeys() [][]byte {
+	if x != nil {
+		return x.CutKeys
+	}
+	return nil
 }
 
 type BeginIngestRequest struct {
@@ -537,7 +547,9 @@ type PollRequest struct {
 	// How long to wait for a job. Default 30 s, at most 60 s.
 	WaitMs uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// How many slots the worker has in all. Only status uses it.
-	Slots         uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
+	Slots uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
+	// The worker starts a new output at each of a job's cut_keys, in every format that it names.
+	HonoursCuts   bool `protobuf:"varint,6,opt,name=honours_cuts,json=honoursCuts,proto3" json:"honours_cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +617,13 @@ func (x *PollRequest) GetSlots() uint32 {
 		return x.Slots
 	}
 	return 0
+}
+
+func (x *PollRequest) GetHonoursCuts() bool {
+	if x != nil {
+		return x.HonoursCuts
+	}
+	return false
 }
 
 // Gives up polls whose answers will not be used, and hands back any job granted to them.
@@ -722,7 +741,9 @@ type Drops struct {
 	Overwritten uint64 `protobuf:"varint,1,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	Tombstones  uint64 `protobuf:"varint,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The sum of the hashes of both kinds.
-	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The same, of the hashes that make a file's column_digest.
+	ColumnDigest  uint64 `protobuf:"fixed64,4,opt,name=column_digest,json=columnDigest,proto3" json:"column_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +795,13 @@ func (x *Drops) GetTombstones() uint64 {
 func (x *Drops) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *Drops) GetColumnDigest() uint64 {
+	if x != nil {
+		return x.ColumnDigest
 	}
 	return 0
 }
@@ -1082,35 +1110,38 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12(\n" +
 	"\x05table\x18\x04 \x01(\v2\x12.tamp.v1.TableSpecR\x05table\x12\x1e\n" +
 	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x04R\atableId\"\x85\x01\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\"\xa0\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x06inputs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x06inputs\x12.\n" +
-	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\"*\n" +
+	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
+	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\"*\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\"\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x84\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xa7\x01\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x14\n" +
-	"\x05slots\x18\x05 \x01(\rR\x05slots\"@\n" +
+	"\x05slots\x18\x05 \x01(\rR\x05slots\x12!\n" +
+	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\"@\n" +
 	"\x0eDeclineRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05polls\x18\x02 \x03(\x04R\x05polls\"P\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"a\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\x86\x01\n" +
 	"\x05Drops\x12 \n" +
 	"\voverwritten\x18\x01 \x01(\x04R\voverwritten\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd1\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xd1\x01\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +

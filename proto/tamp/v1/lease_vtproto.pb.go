@@ -178,6 +178,15 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CutKeys) > 0 {
+		for iNdEx := len(m.CutKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CutKeys[iNdEx])
+			copy(dAtA[i:], m.CutKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CutKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.MayDropTombstones {
 		i--
 		if m.MayDropTombstones {
@@ -322,6 +331,16 @@ func (m *PollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HonoursCuts {
+		i--
+		if m.HonoursCuts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Slots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slots))
@@ -495,6 +514,12 @@ func (m *Drops) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ColumnDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ColumnDigest))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -838,6 +863,12 @@ func (m *Job) SizeVT() (n int) {
 	if m.MayDropTombstones {
 		n += 2
 	}
+	if len(m.CutKeys) > 0 {
+		for _, b := range m.CutKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -896,6 +927,9 @@ func (m *PollRequest) SizeVT() (n int) {
 	if m.Slots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slots))
 	}
+	if m.HonoursCuts {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -950,6 +984,9 @@ func (m *Drops) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
 	}
 	if m.Digest != 0 {
+		n += 9
+	}
+	if m.ColumnDigest != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1508,6 +1545,38 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayDropTombstones = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CutKeys = append(m.CutKeys, make([]byte, postIndex-iNdEx))
+			copy(m.CutKeys[len(m.CutKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1859,6 +1928,26 @@ func (m *PollRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HonoursCuts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HonoursCuts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2200,6 +2289,16 @@ func (m *Drops) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColumnDigest", wireType)
+			}
+			m.ColumnDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ColumnDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -675,7 +675,13 @@ type File struct {
 	// The sum, modulo 2^64, of a hash of each row.
 	Digest *uint64 `protobuf:"fixed64,6,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	// The engine's own small note.
-	Blob          []byte `protobuf:"bytes,7,opt,name=blob,proto3" json:"blob,omitempty"`
+	Blob []byte `protobuf:"bytes,7,opt,name=blob,proto3" json:"blob,omitempty"`
+	// The CRC32C of the object's bytes. A merge checks its input against it.
+	Checksum *uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	// Like digest, but of a row hash that can be computed column by column. A file may have either or both.
+	ColumnDigest *uint64 `protobuf:"fixed64,9,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
+	// How many of the rows are tombstones. A file that does not say is taken to have some.
+	Tombstones    *uint64 `protobuf:"varint,10,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +763,27 @@ func (x *File) GetBlob() []byte {
 		return x.Blob
 	}
 	return nil
+}
+
+func (x *File) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
+func (x *File) GetColumnDigest() uint64 {
+	if x != nil && x.ColumnDigest != nil {
+		return *x.ColumnDigest
+	}
+	return 0
+}
+
+func (x *File) GetTombstones() uint64 {
+	if x != nil && x.Tombstones != nil {
+		return *x.Tombstones
+	}
+	return 0
 }
 
 // Key-disjoint files at one position in a cell's order.
@@ -1116,7 +1143,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
-	"\v_max_window\"\xb2\x01\n" +
+	"\v_max_window\"\xd0\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -1124,8 +1151,17 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\amin_key\x18\x04 \x01(\fR\x06minKey\x12\x17\n" +
 	"\amax_key\x18\x05 \x01(\fR\x06maxKey\x12\x1b\n" +
 	"\x06digest\x18\x06 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12\x12\n" +
-	"\x04blob\x18\a \x01(\fR\x04blobB\t\n" +
-	"\a_digest\"\x92\x01\n" +
+	"\x04blob\x18\a \x01(\fR\x04blob\x12\x1f\n" +
+	"\bchecksum\x18\b \x01(\aH\x01R\bchecksum\x88\x01\x01\x12(\n" +
+	"\rcolumn_digest\x18\t \x01(\x06H\x02R\fcolumnDigest\x88\x01\x01\x12#\n" +
+	"\n" +
+	"tombstones\x18\n" +
+	" \x01(\x04H\x03R\n" +
+	"tombstones\x88\x01\x01B\t\n" +
+	"\a_digestB\v\n" +
+	"\t_checksumB\x10\n" +
+	"\x0e_column_digestB\r\n" +
+	"\v_tombstones\"\x92\x01\n" +
 	"\x03Run\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +

@@ -483,6 +483,23 @@ func (m *File) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tombstones != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Tombstones))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ColumnDigest != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ColumnDigest))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.Checksum != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.Checksum))
+		i--
+		dAtA[i] = 0x45
+	}
 	if len(m.Blob) > 0 {
 		i -= len(m.Blob)
 		copy(dAtA[i:], m.Blob)
@@ -1000,6 +1017,15 @@ func (m *File) SizeVT() (n int) {
 	l = len(m.Blob)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Checksum != nil {
+		n += 5
+	}
+	if m.ColumnDigest != nil {
+		n += 9
+	}
+	if m.Tombstones != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Tombstones))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2442,6 +2468,48 @@ func (m *File) UnmarshalVT(dAtA []byte) error {
 				m.Blob = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Checksum = &v
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColumnDigest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ColumnDigest = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tombstones = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

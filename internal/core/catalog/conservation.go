@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// contents is what some runs hold.
+type contents struct {
+	size
+	digest, columnDigest uint64
+	// The optional fields that some file lacks.
+	lacking        fileFlags
+	minKey, maxKey string
+}
+
+// allHave reports whether every file has an optional field.
+func (sum *contents) allHave(field fileFlags) bool { return sum.lacking&field == 0 }
+
+func sumRuns(packed string) contents {
+	var sum contents
+	for run := range eachRun(packed) {
+		sum.count(run, nil)
+	}
+	return sum
+}
+
+// count also appends each file's origin and name to names, unless that is nil.
+func (sum *contents) count(run *Run, names *[]byte) {
+	sum.runs++
+	sum.bytes += run.Bytes
+	var f file
+	for r, _ := run.build(); r.more(); {
+		if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
+			sum.minKey = f.minKey
+		}
+		sum.maxKey = max(sum.maxKey, f.maxKey)
+		sum.files++
+		sum.rows += f.rows
+		sum.digest += f.digest
+		sum.columnDigest += f.columnDigest
+		sum.lacking |= ^f.flags
+		if names != nil {
+			*names = appendString(appendOrigin(*names, run.origin()), f.name)
+		}
+	}
+}
+
+// checkConservation catches a skipped, cut or repeated input. It cannot catch a worker that lies.
+func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Outcome {
+	droppedRows := drops.GetOverwritten() + drops.GetTombstones()
+	switch {
+	case dropped(drops) && j.Table.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY:
+		return invalid("an append-only table drops no rows")
+	case drops.GetTombstones() > 0 && !j.mayDropTombstones:
+		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
+	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
+		return invalid("the outputs have keys outside the inputs' range")
+	case lostDigests(in, out):
+		return invalid("an output has no digest, though every input has one")
+	case out.rows+droppedRows != in.rows:
+		return invalid("rows do not add up: %d in, %d out and %d dropped", in.rows, out.rows, droppedRows)
+	case in.allHave(hasDigest) && out.allHave(hasDigest) && out.digest+drops.GetDigest() != in.digest:
+		return invalid("row digests do not add up: the outputs and drops are not the inputs' rows")
+	case in.allHave(hasColumnDigest) && out.allHave(hasColumnDigest) && out.columnDigest+drops.GetColumnDigest() != in.columnDigest:
+		return invalid("column digests do not add up: the outputs and drops are not the inputs' rows")
+	}
+	return nil
+}
+
+// lostDigests reports whether a result would leave rows that had a digest without one. Outputs may leave
+// out the row digest only where the column digest proves them instead. A merger that knows only row
+// digests may give those for inputs that have column digests.
+func lostDigests(in, out *contents) bool {
+	switch {
+	case in.allHave(hasColumnDigest):
+		return !out.allHave(hasColumnDigest) && !out.allHave(hasDigest)
+	case in.allHave(hasDigest):
+		return !out.allHave(hasDigest)
+	}
+	return false
+}

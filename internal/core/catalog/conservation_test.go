@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAFileKeepsEveryMixOfItsOptionalFields(t *testing.T) {
+	for mix := range 16 {
+		f := &tampv1.File{Path: "f", Bytes: 9, Rows: 5, Blob: []byte("b")}
+		if mix&1 != 0 {
+			f.Digest = new(uint64(1 << 60))
+		}
+		if mix&2 != 0 {
+			f.Checksum = new(uint32(0))
+		}
+		if mix&4 != 0 {
+			f.ColumnDigest = new(uint64(7))
+		}
+		if mix&8 != 0 {
+			f.Tombstones = new(uint64(3))
+		}
+		packed := packRuns([]*tampv1.Run{{Files: []*tampv1.File{f}}}, 0)
+		if got := Unpack(packed, "", 0)[0].GetFiles()[0]; !proto.Equal(got, f) {
+			t.Errorf("{%v} came back as {%v}", f, got)
+		}
+	}
+}
+
+func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
+	// Each side is one file with a row digest and a column digest. Zero stands for none.
+	for _, c := range []struct {
+		in, out [2]uint64
+		valid   bool
+	}{
+		{[2]uint64{1, 0}, [2]uint64{1, 9}, true},
+		{[2]uint64{1, 0}, [2]uint64{0, 9}, false},
+		{[2]uint64{1, 2}, [2]uint64{0, 2}, true},
+		{[2]uint64{1, 2}, [2]uint64{1, 0}, true},
+		{[2]uint64{1, 2}, [2]uint64{1, 3}, false},
+		{[2]uint64{1, 2}, [2]uint64{3, 2}, false},
+		{[2]uint64{0, 2}, [2]uint64{9, 0}, true},
+		{[2]uint64{0, 2}, [2]uint64{0, 3}, false},
+		{[2]uint64{0, 2}, [2]uint64{0, 0}, false},
+		{[2]uint64{0, 0}, [2]uint64{0, 9}, true},
+	} {
+		side := func(digests [2]uint64) *contents {
+			f := &tampv1.File{Path: "f", Bytes: 1, Rows: 1}
+			if digests[0] != 0 {
+				f.Digest = &digests[0]
+			}
+			if digests[1] != 0 {
+				f.ColumnDigest = &digests[1]
+			}
+			return new(sumRuns(packRuns([]*tampv1.Run{{Files: []*tampv1.File{f}}}, 0)))
+		}
+		job := &Job{Table: &Table{}}
+		if fault := checkConservation(job, side(c.in), side(c.out), nil); (fault == nil) != c.valid {
+			t.Errorf("digests %v in and %v out: the verdict is {%v}", c.in, c.out, fault)
+		}
+	}
+}
