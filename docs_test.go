@@ -44,7 +44,7 @@ func TestRelativeLinksResolve(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case slices.Contains([]string{".git", "dist", "tamp-data"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{".git", "dist", "tamp-data"}, entry.Name()):
 			return filepath.SkipDir
 		case filepath.Ext(page) != ".md":
 			return nil
