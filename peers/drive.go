@@ -43,14 +43,32 @@ func (d *driver) run(ctx context.Context, sys peer) error {
 	if *batch {
 		// Claims share no record, so they are spread evenly. Commits are split
 		// by table, so that no two lanes wait for the same table's version.
-		claims := newBatcher(ctx, *lanes, *batchMax, func(job int) int { return job }, sys.claim)
+		claims := newBatcher(ctx, *lanes, *batchMax, d.plan.lane, sys.claim)
 		commits := newBatcher(ctx, *lanes, *batchMax, func(l lease) int { return d.plan.tableOf[l.job] }, sys.commit)
 		claim, commit = claims.call, commits.call
 		defer func() {
 			d.batch = &batchStats{Lanes: *lanes, Max: *batchMax, Claims: claims.stop(), Commits: commits.stop()}
 		}()
 	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var ready chan int
+	if s, ok := sys.(*sliced); ok {
+		ready = make(chan int, *jobs)
+		go func() {
+			if err := s.feed(ctx, ready); err != nil {
+				fail(fmt.Errorf("ingest: %w", err))
+			}
+		}()
+	}
 	return parallel(ctx, *workers, *jobs, func(ctx context.Context, i int) error {
+		if ready != nil {
+			select {
+			case i = <-ready:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
 		t := &d.at[i]
 		t.due = d.now()
 		if *rate > 0 {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -69,6 +70,8 @@ var (
 
 func main() {
 	flag.Parse()
+	// The driver shares the peer's cores, and each collection scans every writer's stack.
+	debug.SetGCPercent(800)
 	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, "peers:", err)
 		os.Exit(1)
@@ -81,6 +84,14 @@ func run() (err error) {
 	}
 	if *chain && (*peerName != "postgres" || !*batch || *rate > 0) {
 		return errors.New("-chain needs -peer postgres and -batch, and no -rate: in an open loop the next job is not yet due")
+	}
+	switch {
+	case *pgSchema != "files" && *pgSchema != "slice":
+		return errors.New("-pg-schema must be files or slice")
+	case *pgSchema == "slice" && (*peerName != "postgres" || !*batch || *chain || *rate > 0 || min(*writers, *flush) < 1 || *spread < 0):
+		return errors.New("-pg-schema slice needs -peer postgres, -batch, positive -writers and -flush, and neither -chain nor -rate")
+	case *pgServers != "" && len(strings.Split(*pgServers, ",")) != replicas:
+		return errors.New("-pg-servers needs three addresses")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -105,6 +116,9 @@ func run() (err error) {
 		var sys peer = &postgres{plan: p}
 		if *chain {
 			sys = &chained{postgres{plan: p}}
+		} else if *pgSchema == "slice" {
+			sys = &sliced{postgres{plan: p}}
+			res.Settings = strings.TrimSpace(fmt.Sprintf("pool=%d schema=slice writers=%d flush=%d %s", *pgPool, *writers, *flush, *pgSet))
 		}
 		err = measure(ctx, sys, p, dir, &res)
 	default:

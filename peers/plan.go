@@ -1,6 +1,9 @@
 package main
 
-import "math/rand/v2"
+import (
+	"encoding/binary"
+	"math/rand/v2"
+)
 
 // A plan gives each job's table and inputs.
 type plan struct {
@@ -18,6 +21,14 @@ func (p plan) inputs(job int) []int {
 	return files
 }
 
+// lane spreads ingests and claims evenly, or by table where the schema gains by it.
+func (p plan) lane(job int) int {
+	if *pgSchema == "slice" {
+		return p.tableOf[job]
+	}
+	return job
+}
+
 func newPlan() plan {
 	z := rand.NewZipf(rand.New(rand.NewPCG(*seed, 0)), *skew, 1, uint64(*tables-1))
 	p := plan{tables: *tables, fanIn: *fanIn, tableOf: make([]int, *jobs+spareJobs)}
@@ -30,9 +41,9 @@ func newPlan() plan {
 // record returns a file's metadata record. It does not compress.
 func record(file int) []byte {
 	r := rand.NewPCG(uint64(file), 1)
-	b := make([]byte, recordBytes)
-	for i := range b {
-		b[i] = byte(r.Uint64())
+	b := make([]byte, 0, recordBytes+7)
+	for len(b) < recordBytes {
+		b = binary.LittleEndian.AppendUint64(b, r.Uint64())
 	}
-	return b
+	return b[:recordBytes]
 }

@@ -24,6 +24,8 @@ var (
 	pgPool    = flag.Int("pg-pool", 32, "connections that the workers share")
 	pgClaim   = flag.String("pg-claim", "queue", "queue: take the oldest free job; direct: the driver names the job, as for etcd")
 	pgVersion = flag.String("pg-version", "row", "row: bump a counter row; append: insert a commit row, whose count is the version")
+	pgServers = flag.String("pg-servers", "", "host:port of a running, empty primary and of its two standbys, separated by commas (default: start them)")
+	pgSchema  = flag.String("pg-schema", "files", "files: a row for each file, loaded before the clock starts; slice: appended rows, with the ingests timed too")
 	pgSet     = flag.String("pg-set", "", "more server settings, as name=value separated by spaces")
 )
 
@@ -46,15 +48,29 @@ type postgres struct {
 }
 
 func pgURL(replica int) string {
-	return "postgres://peers@" + address(replica) + "/postgres?sslmode=disable"
+	host := address(replica)
+	if *pgServers != "" {
+		host = strings.Split(*pgServers, ",")[replica]
+	}
+	return "postgres://peers@" + host + "/postgres?sslmode=disable"
 }
 
 func (p *postgres) start(ctx context.Context, g *group) (version string, err error) {
+	if version, err = p.connect(ctx, g); err != nil {
+		return "", err
+	}
+	return version, p.load(ctx)
+}
+
+// connect starts the servers, and waits until both standbys count toward the quorum.
+func (p *postgres) connect(ctx context.Context, g *group) (version string, err error) {
 	if *pgClaim != "queue" && *pgClaim != "direct" || *pgVersion != "row" && *pgVersion != "append" || *pgPool < 1 {
 		return "", errors.New("bad -pg-claim, -pg-version or -pg-pool; see -help")
 	}
-	if err := startServers(ctx, g); err != nil {
-		return "", err
+	if *pgServers == "" {
+		if err := startServers(ctx, g); err != nil {
+			return "", err
+		}
 	}
 	if p.pool, err = pgxpool.New(ctx, fmt.Sprintf("%s&pool_max_conns=%d&pool_min_conns=%[2]d", pgURL(0), *pgPool)); err != nil {
 		return "", err
@@ -65,10 +81,8 @@ func (p *postgres) start(ctx context.Context, g *group) (version string, err err
 	if err != nil {
 		return "", err
 	}
-	if err := p.pool.QueryRow(ctx, `SHOW server_version`).Scan(&version); err != nil {
-		return "", err
-	}
-	return version, p.load(ctx)
+	err = p.pool.QueryRow(ctx, `SHOW server_version`).Scan(&version)
+	return version, err
 }
 
 func startServers(ctx context.Context, g *group) error {
@@ -230,6 +244,16 @@ func acceptedOf(results []lease, places []int) []bool {
 }
 
 func (p *postgres) state(ctx context.Context, replica int) ([]tableState, error) {
+	return p.readState(ctx, replica, `
+		SELECT (SELECT count(*) FROM files WHERE table_id = t.id AND id >= 0),
+		       (SELECT count(*) FROM files WHERE table_id = t.id AND id < 0),
+		       coalesce(j.n, 0),
+		       version + (SELECT count(*) FROM commits WHERE table_id = t.id)
+		FROM tables t LEFT JOIN (SELECT table_id, count(*) n FROM jobs GROUP BY 1) j ON j.table_id = t.id
+		ORDER BY t.id`)
+}
+
+func (p *postgres) readState(ctx context.Context, replica int, query string) ([]tableState, error) {
 	if err := p.awaitReplay(ctx); err != nil {
 		return nil, err
 	}
@@ -238,13 +262,7 @@ func (p *postgres) state(ctx context.Context, replica int) ([]tableState, error)
 		return nil, err
 	}
 	defer func() { _ = c.Close(ctx) }()
-	rows, err := c.Query(ctx, `
-		SELECT (SELECT count(*) FROM files WHERE table_id = t.id AND id >= 0),
-		       (SELECT count(*) FROM files WHERE table_id = t.id AND id < 0),
-		       coalesce(j.n, 0),
-		       version + (SELECT count(*) FROM commits WHERE table_id = t.id)
-		FROM tables t LEFT JOIN (SELECT table_id, count(*) n FROM jobs GROUP BY 1) j ON j.table_id = t.id
-		ORDER BY t.id`)
+	rows, err := c.Query(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ var (
 	rounds   = flag.Int("rounds", 3, "runs of each system")
 	only     = flag.String("systems", "", "the systems to run, separated by commas (default: all but etcd, which needs -etcd-bin)")
 	rate     = flag.Int("rate", 0, "compare open loops at this many jobs a second (default: flat out)")
+	writers  = flag.Int("writers", 0, "compare the whole cycle, ingests included, from this many writers (default: only grants and commits)")
+	flush    = flag.Int("flush", 1, "with -writers: files in a call")
 	seed     = flag.Uint64("seed", 0, "the first round's seed; each round adds 1 (default: a fresh one)")
 	zipf     = flag.String("zipf", "1.1", "Zipf exponent of the jobs' tables")
 	pgBin    = flag.String("pg-bin", "", "folder with postgres, initdb and pg_basebackup (default: PATH)")
@@ -113,7 +115,16 @@ func choose() ([]*system, error) {
 		peer("postgres-chained", postgres+"-chain -lanes 16 -jobs 160000", "-pg-bin", *pgBin),
 		peer("etcd", "-peer etcd -batch -jobs 35000", "-etcd-bin", *etcdBin),
 		tamp("tamp-commit", "commit"),
-		tamp("tamp-cycle", "cycle"),
+	}
+	if *writers > 0 {
+		load := fmt.Sprintf(" --writers %d", *writers)
+		if *flush > 1 {
+			load += fmt.Sprintf(" --flush %d", *flush)
+		}
+		all = []*system{
+			peer("postgres-slice", "-peer postgres -pg-set wal_init_zero=off -batch -pg-schema slice -lanes 4 -fan-in 10 -jobs 200000"+load, "-pg-bin", *pgBin),
+			tamp("tamp-cycle", "cycle"+load),
+		}
 	}
 	if *rate > 0 {
 		load := fmt.Sprintf("--rate %d --jobs %d", *rate, 20**rate)
@@ -133,7 +144,7 @@ func choose() ([]*system, error) {
 	for name := range strings.SplitSeq(*only, ",") {
 		i := slices.IndexFunc(all, func(s *system) bool { return s.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("no system %q at this -rate; README.md lists them", name)
+			return nil, fmt.Errorf("no system %q at this -rate and -writers; README.md lists them", name)
 		}
 		chosen = append(chosen, all[i])
 	}

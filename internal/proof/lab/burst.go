@@ -34,13 +34,20 @@ var errStray = errors.New("the store holds objects that are not live")
 
 var burst = scenario{
 	name:      "burst",
-	about:     "A backfill of real files: each cell gets its runs, and worker processes merge them.",
+	about:     "A backfill of real files: writers upload them, worker processes merge them, and the collector deletes them.",
 	realFiles: true,
-	defaults:  func(c *config) { c.jobs, c.workerProcesses, c.rows = 40_000, 60, 100 },
-	flags:     func(c *config, f *flag.FlagSet) { f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file") },
+	defaults:  func(c *config) { c.jobs, c.workerProcesses, c.rows, c.deleteDelay = 40_000, 60, 100, time.Second },
+	flags: func(c *config, f *flag.FlagSet) {
+		f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file")
+		f.BoolVar(&c.uploadFirst, "upload-first", false, "upload before the clock starts, with one ingest for each job, and time the store alone too")
+		f.DurationVar(&c.killLeaderAfter, "kill-leader-after", 0, "kill the first shard's leader this long after the clock starts, for as long again")
+	},
 	check: func(c *config) error {
 		if c.rows < 1 {
 			return errors.New("--rows must be above 0")
+		}
+		if c.killLeaderAfter > 0 && (c.cluster != "" || c.nodes < 3 || c.replicas == 1) {
+			return errors.New("--kill-leader-after needs a cluster of the lab's own, with 3 replicas or more")
 		}
 		return needsJobs(c)
 	},
@@ -48,11 +55,14 @@ var burst = scenario{
 }
 
 type burstReport struct {
-	StoreJobsPerS float64 `json:"store_jobs_per_s"`
+	StoreJobsPerS float64 `json:"store_jobs_per_s,omitempty"`
 	RowsChecked   uint64  `json:"rows_checked"`
 	// These are set if the delete delay is short.
 	StoreExact bool    `json:"store_exact,omitempty"`
 	CollectS   float64 `json:"collect_s,omitempty"`
+	// These also need the uploads to be inside the clock.
+	LifeJobsPerS         float64 `json:"life_jobs_per_s,omitempty"`
+	LifeFilesRetiredPerS float64 `json:"life_files_retired_per_s,omitempty"`
 }
 
 // A backfill is the real files of a burst.
@@ -63,12 +73,15 @@ type backfill struct {
 	uploads []upload
 }
 
-// An upload is one cell's runs, in the store but not yet committed.
+// An upload is the cell of one job.
 type upload struct {
-	table   *table
-	window  int64
-	runs    []*tampv1.Run
-	ingests []*client.Ingest
+	table  *table
+	window int64
+	// prefix is that of one of its ingests.
+	prefix string
+	// With --upload-first, these are in the store and wait to be committed.
+	runs   []*tampv1.Run
+	ingest *client.Ingest
 }
 
 // sstables is that format under a run's own name, so that only the run's workers get its jobs.
@@ -101,19 +114,26 @@ func runBurst(ctx context.Context, b *bench) error {
 	for _, t := range b.tables {
 		t.cells.Store(0) // Readers follow the cells as they are committed.
 	}
-	b.sayf("uploading %d files", b.jobs*b.fanIn)
-	if err := parallel(ctx, storeWidth, b.jobs, f.upload); err != nil {
-		return err
-	}
 	r := &burstReport{}
 	b.report.burstReport = r
-	b.sayf("timing the store alone")
-	var probes []string
-	if r.StoreJobsPerS, probes, err = f.probeStore(ctx); err != nil {
-		return fmt.Errorf("time the store alone: %w", err)
+	l := load{feed: f.feed}
+	if b.killLeaderAfter > 0 {
+		l.during = f.killLeader
 	}
-	b.sayf("the store alone did %.0f jobs a second", r.StoreJobsPerS)
-	if err := b.measure(ctx, load{feed: f.feed}); err != nil {
+	var probes []string
+	if b.uploadFirst {
+		l.feed, b.runsPerIngest = f.commitUpload, b.fanIn
+		b.sayf("uploading %d files", b.jobs*b.fanIn)
+		if err := parallel(ctx, storeWidth, b.jobs, f.uploadAhead); err != nil {
+			return err
+		}
+		b.sayf("timing the store alone")
+		if r.StoreJobsPerS, probes, err = f.probeStore(ctx); err != nil {
+			return fmt.Errorf("time the store alone: %w", err)
+		}
+		b.sayf("the store alone did %.0f jobs a second", r.StoreJobsPerS)
+	}
+	if err := b.measure(ctx, l); err != nil {
 		return err
 	}
 
@@ -129,6 +149,10 @@ func runBurst(ctx context.Context, b *bench) error {
 			return err
 		}
 		r.CollectS = round(b.tally.quietFor().Seconds())
+		if !b.uploadFirst {
+			life := time.Since(time.Unix(0, b.tally.began.Load())).Seconds()
+			r.LifeJobsPerS, r.LifeFilesRetiredPerS = ratio(b.tally.jobs.Load(), life), ratio(b.tally.retired.Load(), life)
+		}
 		// The outputs of an attempt that did not commit go with a later sweep.
 		err := f.checkStore(ctx)
 		for errors.Is(err, errStray) && b.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
@@ -144,45 +168,71 @@ func runBurst(ctx context.Context, b *bench) error {
 	return err
 }
 
-// upload writes the ith job's inputs. Their leases are renewed until they commit.
-func (f *backfill) upload(ctx context.Context, i int) error {
-	u := &f.uploads[i]
-	for first := 0; first < f.fanIn; first += f.runsPerIngest {
-		ingest, err := f.cluster.client(i).BeginIngest(ctx, u.table.name)
-		if err != nil {
-			return fmt.Errorf("begin an ingest into %s: %w", u.table.name, err)
-		}
-		u.ingests = append(u.ingests, ingest)
-		if err := f.writeRuns(ctx, u, ingest, min(first+f.runsPerIngest, f.fanIn)); err != nil {
-			return fmt.Errorf("upload to %s: %w", ingest.GetPrefix(), err)
-		}
-	}
-	return nil
-}
-
-// writeRuns brings an upload up to n runs.
-func (f *backfill) writeRuns(ctx context.Context, u *upload, ingest *client.Ingest, n int) error {
-	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstables(f.name))
-	if err != nil {
-		return err
-	}
-	defer writer.Close()
-	for len(u.runs) < n {
-		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, len(u.runs)))
-		if err != nil {
-			return err
-		}
-		u.runs = append(u.runs, &tampv1.Run{Window: u.window, Files: files})
-	}
-	return nil
-}
-
+// feed uploads and commits the ith job's inputs.
 func (f *backfill) feed(ctx context.Context, i int, due time.Time) error {
 	u := &f.uploads[i]
 	raise(&u.table.cells, u.window+1)
 	return f.inIngests(due, func(first, n int, due time.Time) error {
-		stamp(u.runs[first+n-1], due)
-		return f.commitIngest(ctx, u.table, u.ingests[first/f.runsPerIngest], u.runs[first:first+n])
+		ingest, runs, err := f.upload(ctx, i, first, n)
+		if err != nil {
+			return err
+		}
+		stamp(runs[n-1], due)
+		return f.commitIngest(ctx, u.table, ingest, runs)
+	})
+}
+
+// upload takes a lease, and writes n of the ith job's inputs under it.
+func (f *backfill) upload(ctx context.Context, i, first, n int) (*client.Ingest, []*tampv1.Run, error) {
+	u := &f.uploads[i]
+	ingest, err := f.cluster.client(i).BeginIngest(ctx, u.table.name)
+	if err != nil {
+		return nil, nil, fmt.Errorf("begin an ingest into %s: %w", u.table.name, err)
+	}
+	u.prefix = ingest.GetPrefix()
+	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstables(f.name))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer writer.Close()
+	runs := make([]*tampv1.Run, n)
+	for r := range runs {
+		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, first+r))
+		if err != nil {
+			return nil, nil, fmt.Errorf("upload to %s: %w", u.prefix, err)
+		}
+		runs[r] = &tampv1.Run{Partition: partition, Window: u.window, Files: files}
+	}
+	return ingest, runs, nil
+}
+
+// uploadAhead writes all the ith job's inputs. Their lease is renewed until commitUpload.
+func (f *backfill) uploadAhead(ctx context.Context, i int) (err error) {
+	u := &f.uploads[i]
+	u.ingest, u.runs, err = f.upload(ctx, i, 0, f.fanIn)
+	return err
+}
+
+func (f *backfill) commitUpload(ctx context.Context, i int, due time.Time) error {
+	u := &f.uploads[i]
+	raise(&u.table.cells, u.window+1)
+	return f.inIngests(due, func(_, n int, due time.Time) error {
+		stamp(u.runs[n-1], due)
+		return f.commitIngest(ctx, u.table, u.ingest, u.runs)
+	})
+}
+
+func (f *backfill) killLeader(ctx context.Context) error {
+	sleep(ctx, f.killLeaderAfter)
+	victim, err := f.cluster.find(ctx, victimLeader)
+	if err != nil {
+		return err
+	}
+	f.sayf("killing n%d, a leader", victim+1)
+	return f.cluster.fault(ctx, faultKill, victim, func() error {
+		sleep(ctx, f.killLeaderAfter)
+		f.sayf("n%d comes back", victim+1)
+		return nil
 	})
 }
 
@@ -206,7 +256,7 @@ func (f *backfill) probeStore(ctx context.Context) (jobsPerS float64, written []
 				return err
 			}
 		}
-		written[i] = uploads[i].ingests[0].Path("probe")
+		written[i] = uploads[i].ingest.Path("probe")
 		return f.store.Put(ctx, written[i], bytes.NewReader(output), int64(len(output)))
 	})
 	return ratio(len(uploads), time.Since(began).Seconds()), written, err
@@ -223,7 +273,8 @@ func (f *backfill) fetch(ctx context.Context, file *tampv1.File) error {
 }
 
 func (f *backfill) awaitCollector(ctx context.Context) error {
-	for _, t := range f.tables {
+	return parallel(ctx, 32, len(f.tables), func(ctx context.Context, i int) error {
+		t := f.tables[i]
 		err := await(ctx, func() (bool, error) {
 			info, err := f.cluster.client(0).GetTable(ctx, t.name)
 			if info.GetHeldFiles() > 0 {
@@ -234,8 +285,8 @@ func (f *backfill) awaitCollector(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("wait for the garbage of %s to go: %w", t.name, err)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // checkStore requires the store to hold the live files, at their sizes, and nothing else.
@@ -245,7 +296,7 @@ func (f *backfill) checkStore(ctx context.Context) error {
 	if f.cluster.local == nil {
 		clear(folders)
 		for _, u := range f.uploads {
-			folders[path.Dir(u.ingests[0].GetPrefix())+"/"] = true
+			folders[path.Dir(u.prefix)+"/"] = true
 		}
 	}
 	live := map[string]uint64{}

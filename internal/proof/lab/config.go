@@ -52,6 +52,8 @@ type config struct {
 	longJobs                            float64
 
 	rows            int
+	uploadFirst     bool
+	killLeaderAfter time.Duration
 	gap             time.Duration
 	hotResults      int
 	fault, victim   string
@@ -63,7 +65,7 @@ type config struct {
 func defaults(s scenario) config {
 	c := config{
 		scenario: s, window: 10 * time.Second, nodes: 3, duration: 10 * time.Second,
-		tables: 4000, zipf: 1.1, fanIn: 10, listings: 1000, listCells: 4, slots: 600, connections: 60, scale: 1,
+		tables: 4000, zipf: 1.1, fanIn: 10, runsPerIngest: 1, listings: 1000, listCells: 4, slots: 600, connections: 60, scale: 1,
 	}
 	s.defaults(&c)
 	return c
@@ -99,7 +101,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.tables, "tables", c.tables, "tables")
 	f.Float64Var(&c.zipf, "zipf", c.zipf, "Zipf exponent of the choice of tables; 0 is even")
 	f.IntVar(&c.fanIn, "fan-in", c.fanIn, "inputs of a job")
-	f.IntVar(&c.runsPerIngest, "runs-per-ingest", 0, "runs in each ingest (default: all those of a job)")
+	f.IntVar(&c.runsPerIngest, "runs-per-ingest", c.runsPerIngest, "runs in each ingest; 0 is all those of a job")
 	f.IntVar(&c.writers, "writers", c.writers, "most ingests in flight; 0 is twice --slots")
 	f.Float64Var(&c.listings, "listings", c.listings, "listings due each second, in an open loop")
 	f.IntVar(&c.listCells, "list-cells", c.listCells, "cells in each listing; 0 is the whole table")
@@ -161,7 +163,7 @@ func (c *config) check() error {
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
 	case min(c.jobs, c.shards, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
-		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap) < 0,
+		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter) < 0,
 		!(min(c.rate, c.listings, c.zipf, c.longJobs) >= 0):
 		return errors.New("no count, rate or time may be negative")
 	case c.workerProcesses > c.slots:

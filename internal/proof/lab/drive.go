@@ -203,7 +203,7 @@ func (b *bench) list(ctx context.Context, i int, due time.Time) error {
 	}
 	first := last - int64(b.listCells) + 1
 	if b.listCells > 0 {
-		request.Partition, request.MinWindow, request.MaxWindow = new(""), &first, &last
+		request.Partition, request.MinWindow, request.MaxWindow = new(partition), &first, &last
 	}
 	acknowledged := uint64(t.version.Load())
 	listing, err := b.cluster.client(i).List(ctx, request)

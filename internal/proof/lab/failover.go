@@ -31,6 +31,7 @@ var failover = scenario{
 	about: "One node is killed, paused or cut off for the middle half of the run, and then comes back.",
 	defaults: func(c *config) {
 		c.rate, c.duration, c.slots, c.jobDuration, c.longJobs = 5000, 24*time.Second, 6000, 500*time.Millisecond, 0.01
+		c.runsPerIngest = 0
 	},
 	flags: func(c *config, f *flag.FlagSet) {
 		f.StringVar(&c.fault, "fault", faultKill, "kill, pause, or cut from the other nodes")

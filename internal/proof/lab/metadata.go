@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
@@ -15,12 +15,16 @@ import (
 
 // The shape of a file that exists only as metadata.
 const (
-	keyBytes  = 16
+	keyBytes  = 48
+	nameBytes = 32
 	fileRows  = 10_000
 	fileBytes = 1 << 20
 	// The default policy leaves a run of this size alone.
 	fullFileBytes = 1 << 30
 )
+
+// partition is that of every run.
+const partition = "tenant-0042/eu-west"
 
 // preloadRuns is the most runs that one untimed ingest carries.
 const preloadRuns = 1000
@@ -34,7 +38,7 @@ type madeUpRun struct {
 	keys   [2 * keyBytes]byte
 }
 
-// makeUpRuns returns runs of one file each, whose keys overlap, for a lease. Their cells are left to the caller.
+// makeUpRuns returns runs of one file each, whose keys overlap, for a lease. Their windows are left to the caller.
 func (b *bench) makeUpRuns(lease *client.Lease, n int) []*tampv1.Run {
 	runs, block := make([]*tampv1.Run, n), make([]madeUpRun, n)
 	hash := mix(b.seed, lease.GetToken().GetCounter())
@@ -47,11 +51,21 @@ func (b *bench) makeUpRuns(lease *client.Lease, n int) []*tampv1.Run {
 		m.keys[0] &^= 0x80
 		m.keys[keyBytes] |= 0x80
 		m.digest = mix(hash, 1)
-		m.file.Path, m.file.Bytes, m.file.Rows, m.file.Digest = lease.Path(strconv.Itoa(i)), fileBytes, fileRows, &m.digest
+		m.file.Path, m.file.Bytes, m.file.Rows, m.file.Digest = lease.Path(fileName(m.digest)), fileBytes, fileRows, &m.digest
 		m.file.MinKey, m.file.MaxKey = m.keys[:keyBytes], m.keys[keyBytes:]
-		m.files[0], m.run.Files, runs[i] = &m.file, m.files[:], &m.run
+		m.files[0], m.run.Files, m.run.Partition, runs[i] = &m.file, m.files[:], partition, &m.run
 	}
 	return runs
+}
+
+// fileName returns a name that looks like a UUID, as many engines' names do.
+func fileName(seed uint64) string {
+	var id [nameBytes / 2]byte
+	binary.BigEndian.PutUint64(id[:], seed)
+	binary.BigEndian.PutUint64(id[8:], mix(seed))
+	var name [nameBytes]byte
+	hex.Encode(name[:], id[:])
+	return string(name[:])
 }
 
 // ingestMetadata takes a lease and commits n made-up runs, once place has given each its cell.

@@ -25,7 +25,7 @@ var overload = scenario{
 		c.tables, c.zipf, c.files, c.deleteDelay = 1000, 0, 200_000, 2*time.Second
 		// Fewer than two writers a slot would limit the capacity that is measured, and so the load that is offered.
 		c.slots, c.listings, c.listCells = 4000, 100, 1
-		c.duration, c.window = 20*time.Second, 2*time.Second
+		c.duration, c.window, c.runsPerIngest = 20*time.Second, 2*time.Second, 0
 	},
 	flags: func(c *config, f *flag.FlagSet) {
 		f.DurationVar(&c.slowSync, "slow-sync", 100*time.Millisecond, "what each sync of a slowed disk takes: 100 times a cloud volume's")

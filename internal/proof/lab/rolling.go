@@ -12,6 +12,7 @@ var rolling = scenario{
 	about: "Each node in turn gets SIGTERM and is started again, as the runbook says.",
 	defaults: func(c *config) {
 		c.rate, c.duration, c.slots, c.jobDuration = 5000, 24*time.Second, 6000, 500*time.Millisecond
+		c.runsPerIngest = 0
 	},
 	check: func(c *config) error {
 		if c.cluster != "" || c.nodes < 3 || c.replicas == 1 || c.jobs > 0 {

@@ -18,6 +18,8 @@ const (
 	keyChoices     = 16
 	tombstoneEvery = 20
 	valueBytes     = 32
+	// A key is this, its window and its number, which come to keyBytes.
+	keyPrefix = "metrics/http_request_seconds/p99"
 )
 
 // rowsOf returns one run of a cell, which depends only on the seed.
@@ -25,7 +27,8 @@ func (b *bench) rowsOf(t *table, window int64, run int) []format.Row {
 	rows := make([]format.Row, b.rows)
 	for i := range rows {
 		hash := mix(b.seed, uint64(t.index), uint64(window), uint64(run), uint64(i))
-		row := binary.BigEndian.AppendUint64(make([]byte, 0, keyBytes+valueBytes), uint64(window))
+		row := append(make([]byte, 0, keyBytes+valueBytes), keyPrefix...)
+		row = binary.BigEndian.AppendUint64(row, uint64(window))
 		row = binary.BigEndian.AppendUint64(row, uint64(i)*keyChoices+hash%keyChoices)
 		deleted := mix(hash)%tombstoneEvery == 0
 		for !deleted && len(row) < cap(row) {
@@ -55,7 +58,7 @@ func (f *backfill) checkRows(ctx context.Context) (uint64, error) {
 	var found atomic.Uint64
 	err := parallel(ctx, storeWidth, len(f.uploads), func(ctx context.Context, i int) error {
 		t, window := f.uploads[i].table, f.uploads[i].window
-		listing, err := f.cluster.client(i).List(ctx, &tampv1.ListFilesRequest{Table: t.name, Partition: new(""), MinWindow: &window, MaxWindow: &window})
+		listing, err := f.cluster.client(i).List(ctx, &tampv1.ListFilesRequest{Table: t.name, Partition: new(partition), MinWindow: &window, MaxWindow: &window})
 		if err != nil {
 			return fmt.Errorf("list %s: %w", t.name, err)
 		}

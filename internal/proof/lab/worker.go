@@ -72,7 +72,7 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 		Name: fmt.Sprintf("%s-w%d", spec.Format, spec.Index),
 	}
 	w.merger = worker.MergerFunc(func(_ context.Context, task *worker.Task) (worker.Result, error) {
-		return mergeMetadata(task.Job, task.Path("0"), spec.Overwrite), nil
+		return mergeMetadata(task.Job, task.Path(fileName(task.Job.GetId())), spec.Overwrite), nil
 	})
 	var err error
 	if spec.Store != nil {
