@@ -4,6 +4,7 @@ package chores
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -28,34 +29,48 @@ type Shard interface {
 // A Step does some of a chore, and says how long to rest before the next.
 type Step func(context.Context) (rest time.Duration, err error)
 
-// A Runner runs the chores of one replica.
-type Runner struct {
-	Shard Shard
+// A Chore is a step that is repeated for as long as this node leads the shard.
+type Chore struct {
+	Name string
+	Step Step
 	// Idle is the rest while this node does not lead, and after a first failure.
 	Idle time.Duration
-	Log  *slog.Logger
+}
+
+// A Runner runs the chores of one replica.
+type Runner struct {
+	Env   Env
+	Shard Shard
+	Log   *slog.Logger
+}
+
+// RepeatAll repeats each chore on a goroutine of its own, until ctx ends.
+func (r Runner) RepeatAll(ctx context.Context, chores []Chore) {
+	var running sync.WaitGroup
+	for _, chore := range chores {
+		running.Go(func() { r.Repeat(ctx, chore) })
+	}
+	running.Wait()
 }
 
 // Repeat runs a chore's steps whenever this node leads the shard, until ctx ends.
-func (r Runner) Repeat(ctx context.Context, name string, step Step) {
+func (r Runner) Repeat(ctx context.Context, chore Chore) {
 	var warned time.Time
-	for backoff := r.Idle; ; {
-		rest, err := r.Idle, error(nil)
+	for backoff := chore.Idle; ; {
+		rest, err := chore.Idle, error(nil)
 		if r.Shard.Leads() {
-			rest, err = step(ctx)
+			rest, err = chore.Step(ctx)
 		}
 		if err == nil {
-			backoff = r.Idle
+			backoff = chore.Idle
 		} else {
 			rest, backoff = backoff, min(2*backoff, MaxBackoff)
-			if ctx.Err() == nil && r.Shard.Leads() && time.Since(warned) >= WarningInterval {
-				warned = time.Now()
-				r.Log.Warn("a chore is waiting, and will be tried again", "chore", name, "error", err)
+			if ctx.Err() == nil && r.Shard.Leads() && r.Env.Now().Sub(warned) >= WarningInterval {
+				warned = r.Env.Now()
+				r.Log.Warn("a chore is waiting, and will be tried again", "chore", chore.Name, "error", err)
 			}
 		}
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
+		if !r.Env.Sleep(ctx, rest) {
 			return
 		}
 	}

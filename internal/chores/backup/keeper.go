@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -35,9 +34,11 @@ type Shard interface {
 // A keeper does one replica's work while it leads. Each decision is logged before it is carried out,
 // and carrying one out twice does no harm. Only storing a backup needs a view that is current.
 type keeper struct {
+	env     chores.Env
 	genesis *tampv1.Genesis
 	id      uint32
 	shard   Shard
+	open    func(*tampv1.Settings) (*Vault, error)
 	log     *slog.Logger
 	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
 	saved   uint64
@@ -58,31 +59,44 @@ func NewRequest() uint64 { return rand.Uint64() | 1 }
 
 // Begin returns the step that begins a request's backup, or asks after it.
 func Begin(genesis *tampv1.Genesis, request uint64) *wire.BackupStep {
-	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: genesis.GetClusterId(), Request: request, WallMs: time.Now().UnixMilli()}
+	return beginAt(genesis, request, time.Now())
+}
+
+func beginAt(genesis *tampv1.Genesis, request uint64, now time.Time) *wire.BackupStep {
+	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: genesis.GetClusterId(), Request: request, WallMs: now.UnixMilli()}
 }
 
 // Run does a shard's part in backups whenever this node leads it, until ctx ends.
 func Run(ctx context.Context, genesis *tampv1.Genesis, id uint32, shard Shard, log *slog.Logger) {
+	env := chores.Machine{}
+	open := func(settings *tampv1.Settings) (*Vault, error) { return Open(settings) }
+	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, genesis, id, shard, open, log))
+}
+
+// Chores returns the chores of one replica of a shard. A cluster without a store has none.
+func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Settings) (*Vault, error), log *slog.Logger) []chores.Chore {
 	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
-		return
+		return nil
 	}
-	k := &keeper{genesis: genesis, id: id, shard: shard, log: log}
-	var steps sync.WaitGroup
-	start := func(name string, do task) {
-		steps.Go(func() { chores.Runner{Shard: shard, Idle: rest, Log: log}.Repeat(ctx, name, k.stepOf(do)) })
+	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, open: open, log: log}
+	var all []chores.Chore
+	add := func(name string, do task) {
+		all = append(all, chores.Chore{Name: name, Step: k.stepOf(do), Idle: rest})
 	}
-	start("saving a backup", k.savePart)
-	start("releasing the files of old backups", k.release)
+	add("saving a backup", k.savePart)
+	add("releasing the files of old backups", k.release)
 	if id == catalog.BackupShard {
-		start("scheduling and expiring backups", (&registrar{keeper: k}).step)
+		add("scheduling and expiring backups", (&registrar{keeper: k}).step)
 		for other := range genesis.GetShards() {
 			if other != id {
-				start(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))
+				add(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))
 			}
 		}
 	}
-	steps.Wait()
+	return all
 }
+
+func (k *keeper) since(t time.Time) time.Duration { return k.env.Now().Sub(t) }
 
 // A task acts on a view that may be behind.
 type task func(context.Context, view) error
@@ -129,13 +143,13 @@ func (k *keeper) stillRuns(ctx context.Context, id ID) (runs bool, err error) {
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
-	if hold == nil || hold.Number == k.saved && time.Since(k.savedAt) < tidyEvery {
+	if hold == nil || hold.Number == k.saved && k.since(k.savedAt) < tidyEvery {
 		return nil
 	}
 	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {
 		return err
 	}
-	vault, err := Open(v.settings)
+	vault, err := k.open(v.settings)
 	if err != nil {
 		return err
 	}
@@ -147,9 +161,9 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 		err = errors.New("its new leader does not have the state that was frozen")
 	default:
 		var size int64
-		start := time.Now()
+		start := k.env.Now()
 		if size, err = vault.save(ctx, p); err == nil {
-			k.log.Debug("saved a part of a backup", "bytes", size, "took", time.Since(start))
+			k.log.Debug("saved a part of a backup", "bytes", size, "took", k.since(start))
 		}
 	}
 	// A node that has lost the lead may also have lost the store, and its successor may not have.
@@ -157,7 +171,7 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 		err = k.fail(ctx, IDOf(hold), fmt.Errorf("shard %d: %w", k.id, err))
 	}
 	if err == nil {
-		k.saved, k.savedAt = hold.Number, time.Now()
+		k.saved, k.savedAt = hold.Number, k.env.Now()
 	}
 	return err
 }
@@ -178,12 +192,12 @@ func (k *keeper) informer(shard uint32) task {
 	var told *wire.Backups
 	var at time.Time
 	return func(ctx context.Context, v view) error {
-		if v.Last == 0 || v.Backups == told && time.Since(at) < tidyEvery {
+		if v.Last == 0 || v.Backups == told && k.since(at) < tidyEvery {
 			return nil
 		}
 		_, err := k.logStep(ctx, shard, catalog.FollowStep(v.Backups))
 		if err == nil {
-			told, at = v.Backups, time.Now()
+			told, at = v.Backups, k.env.Now()
 		}
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,9 +56,22 @@ func ParseID(text string) (ID, error) {
 	return ID{}, fmt.Errorf("%q is not a backup's id, such as 0123456789abcdef-20260102T150405.000Z", text)
 }
 
+// Store is what backups need of an object store. The methods are those of s3store.Store.
+type Store interface {
+	Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error)
+	Stat(ctx context.Context, path string) (size int64, err error)
+	Walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error
+	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
+	PutStream(ctx context.Context, path string, body io.Reader, size int64) error
+	Delete(ctx context.Context, paths []string) (failed map[string]error)
+	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
+	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
+	Close()
+}
+
 // A Vault is the backups under one root of a bucket.
 type Vault struct {
-	store *s3store.Store
+	store Store
 	root  string
 }
 
@@ -67,7 +81,12 @@ func Open(settings *tampv1.Settings, options ...s3store.Option) (*Vault, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Vault{store, cmp.Or(settings.GetRoot(), "tamp")}, nil
+	return NewVault(store, settings), nil
+}
+
+// NewVault returns the vault of a cluster with these settings, in a store that is already open.
+func NewVault(store Store, settings *tampv1.Settings) *Vault {
+	return &Vault{store, cmp.Or(settings.GetRoot(), "tamp")}
 }
 
 // Close ends idle connections.

@@ -29,7 +29,7 @@ type registrar struct {
 }
 
 func (r *registrar) step(ctx context.Context, v view) error {
-	running, now := catalog.RunningBackup(v.Backups), time.Now()
+	running, now := catalog.RunningBackup(v.Backups), r.env.Now()
 	every := time.Duration(v.settings.GetBackupEveryMs()) * time.Millisecond
 	due := running == nil && apart(now, v.ScheduleMs) >= every && apart(now, v.AttemptMs) >= min(every, retryAfter)
 	untidy := v.Last != 0 && (v.Backups != r.tidied || now.Sub(r.tidiedAt) >= tidyEvery)
@@ -42,7 +42,7 @@ func (r *registrar) step(ctx context.Context, v view) error {
 	case running == nil && !due && !untidy:
 		return nil
 	}
-	vault, err := Open(v.settings)
+	vault, err := r.open(v.settings)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (r *registrar) step(ctx context.Context, v view) error {
 		r.tidied, r.tidiedAt = v.Backups, now
 	}
 	if due && apart(now, v.AttemptMs) >= min(every, retryAfter) {
-		_, beginErr := r.logStep(ctx, r.id, Begin(r.genesis, NewRequest()))
+		_, beginErr := r.logStep(ctx, r.id, beginAt(r.genesis, r.env.Uint64()|1, r.env.Now()))
 		err = errors.Join(err, beginErr)
 	}
 	return err
@@ -117,8 +117,8 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 		}
 	}
 	// What a deposed leader uploaded late. A complete backup that the register lacks is from lost history, and stays.
-	for id, in := range byID {
-		if r.ended(v, id) && !in.Complete() {
+	for _, in := range stored {
+		if _, unregistered := byID[in.ID]; unregistered && r.ended(v, in.ID) && !in.Complete() {
 			_, expireErr := vault.expire(ctx, in)
 			err = errors.Join(err, expireErr)
 		}

@@ -29,6 +29,7 @@ type Shard interface {
 }
 
 type collector struct {
+	env   chores.Env
 	shard Shard
 	open  func(*tampv1.Store) (Store, error)
 	log   *slog.Logger
@@ -41,21 +42,30 @@ type collector struct {
 
 // Run collects a shard's garbage whenever this node leads it, until ctx ends.
 func Run(ctx context.Context, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) {
-	c := &collector{shard: shard, open: open, log: log}
-	var steps sync.WaitGroup
-	for name, step := range map[string]chores.Step{
-		"deleting replaced files":   (&replaced{collector: c}).deleteDue,
-		"retrying held files":       (&replaced{collector: c}).retryHeld,
-		"sweeping suspect tables":   (&suspects{collector: c, visits: map[uint64]visit{}}).step,
-		"sweeping the whole folder": (&fullSweep{collector: c, ended: time.Now()}).step,
-	} {
-		steps.Go(func() { chores.Runner{Shard: shard, Idle: idleRest, Log: log}.Repeat(ctx, name, step) })
-	}
-	steps.Wait()
+	env := chores.Machine{}
+	all, closeStore := Chores(env, shard, open, log)
+	defer closeStore()
+	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, all)
+}
+
+// Chores returns the collector's chores for one replica, and what closes their store once they have ended.
+func Chores(env chores.Env, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) (all []chores.Chore, closeStore func()) {
+	c := &collector{env: env, shard: shard, open: open, log: log}
+	return []chores.Chore{
+		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
+		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
+		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[uint64]visit{}}).step, Idle: idleRest},
+		{Name: "sweeping the whole folder", Step: (&fullSweep{collector: c, ended: env.Now()}).step, Idle: idleRest},
+	}, c.closeStore
+}
+
+func (c *collector) closeStore() {
 	if c.store != nil {
 		c.store.Close()
 	}
 }
+
+func (c *collector) since(t time.Time) time.Duration { return c.env.Now().Sub(t) }
 
 // inspect runs f on this replica's catalog, and returns the store that its settings name. That is nil
 // in a cluster that holds only metadata.
@@ -76,9 +86,7 @@ func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (Stor
 		if err != nil {
 			return nil, err
 		}
-		if c.store != nil {
-			c.store.Close()
-		}
+		c.closeStore()
 		c.store, c.config = store, config
 	}
 	return c.store, nil

@@ -103,7 +103,7 @@ func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) 
 		return err
 	}
 	orphans := sweep.Orphans(seen.paths)
-	undeleted, err := deleteAll(ctx, store, orphans)
+	undeleted, err := deleteAll(ctx, c.env, store, orphans)
 	for _, cause := range undeleted {
 		err = cause
 	}
@@ -152,7 +152,7 @@ type visit struct {
 
 func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	var root, folder string
-	start := time.Now()
+	start := s.env.Now()
 	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
 		root, folder = c.Settings().GetRoot(), c.Folder()
 		if c.Settings().GetStore().GetEndpoint() == "" {
@@ -172,7 +172,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 
 	seen := NewSeen(root)
 	for _, table := range due {
-		v, began := s.visits[table], time.Now()
+		v, began := s.visits[table], s.env.Now()
 		for after, more := "", true; more; more = after != "" {
 			if after, err = seen.list(ctx, store, catalog.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
 				err = s.deleteOrphans(ctx, store, seen)
@@ -180,18 +180,18 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 			}
 			if err != nil {
 				// To the back of the line, in case the fault is this table's.
-				v.due = time.Now()
+				v.due = s.env.Now()
 				s.visits[table] = v
 				return 0, cmp.Or(s.deleteOrphans(ctx, store, seen), err)
 			}
 		}
-		v.due, v.left = time.Now().Add(min(max(revisitRest, restFactor*time.Since(began)), maxRevisitRest)), v.left-1
+		v.due, v.left = s.env.Now().Add(min(max(revisitRest, restFactor*s.since(began)), maxRevisitRest)), v.left-1
 		if s.visits[table] = v; v.left == 0 {
 			delete(s.visits, table)
 		}
 	}
 	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, root, folder))
-	return min(max(2*idleRest, time.Since(start)), maxRevisitRest), err
+	return min(max(2*idleRest, s.since(start)), maxRevisitRest), err
 }
 
 // due returns the tables to visit now, the longest due first.
@@ -202,7 +202,7 @@ func (s *suspects) due(now time.Time) []uint64 {
 			tables = append(tables, table)
 		}
 	}
-	slices.SortFunc(tables, func(a, b uint64) int { return s.visits[a].due.Compare(s.visits[b].due) })
+	slices.SortFunc(tables, func(a, b uint64) int { return cmp.Or(s.visits[a].due.Compare(s.visits[b].due), cmp.Compare(a, b)) })
 	return tables[:min(len(tables), sweepTables)]
 }
 
@@ -235,13 +235,13 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 		if timeMs != s.timeMs {
 			s.quiet = 0
 		}
-		if time.Since(s.ended) < max(minSweepRest<<s.quiet, restFactor*s.busy) {
+		if s.since(s.ended) < max(minSweepRest<<s.quiet, restFactor*s.busy) {
 			return 2 * idleRest, nil
 		}
 		s.timeMs, s.busy = timeMs, 0
 	}
 
-	start, seen := time.Now(), NewSeen(root)
+	start, seen := s.env.Now(), NewSeen(root)
 	after, err := seen.list(ctx, store, shard, folder, s.after)
 	if err == nil {
 		err = s.deleteOrphans(ctx, store, seen)
@@ -249,10 +249,10 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	s.busy += time.Since(start)
+	s.busy += s.since(start)
 	if s.after = after; after != "" {
-		return time.Since(start), nil
+		return s.since(start), nil
 	}
-	s.ended, s.quiet = time.Now(), min(s.quiet+1, maxQuietTwice)
+	s.ended, s.quiet = s.env.Now(), min(s.quiet+1, maxQuietTwice)
 	return 2 * idleRest, s.abortUploads(ctx, store, root, folder)
 }

@@ -31,7 +31,7 @@ type replaced struct {
 }
 
 func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
-	began := time.Now()
+	began := r.env.Now()
 	var tables []*catalog.Garbage
 	store, err := r.inspect(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(1) })
 	if err != nil || len(tables) == 0 {
@@ -51,7 +51,7 @@ func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	// A rest on top of a long round would only make the next one larger.
-	return max(idleRest-time.Since(began), 0), err
+	return max(idleRest-r.since(began), 0), err
 }
 
 func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
@@ -64,14 +64,14 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	if err := r.shard.Read(ctx, held); err != nil {
 		return 0, err
 	}
-	start := time.Now()
+	start := r.env.Now()
 	var round *Round
 	// The cursor moves even if the round fails, so that removals which always fail hide no others.
 	round, r.cursor = HeldRound(tables, r.cursor, roundFiles)
 	if err := r.carryOut(ctx, store, round); err != nil {
 		return 0, err
 	}
-	if r.busy += time.Since(start); r.cursor != (Cursor{}) {
+	if r.busy += r.since(start); r.cursor != (Cursor{}) {
 		return 0, nil
 	}
 	rest := max(heldRest, restFactor*r.busy)
@@ -83,17 +83,17 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
 	var undeleted map[string]error
 	if store != nil {
-		unsound, err := checkOutputs(ctx, store, round.Outputs())
+		unsound, err := checkOutputs(ctx, r.env, store, round.Outputs())
 		if err != nil {
 			return err
 		}
-		if undeleted, err = deleteAll(ctx, store, round.Deletable(unsound)); err != nil {
+		if undeleted, err = deleteAll(ctx, r.env, store, round.Deletable(unsound)); err != nil {
 			return err
 		}
 	}
 	reports := round.Reports(undeleted)
-	if files, example := round.kept(); files > 0 && ctx.Err() == nil && time.Since(r.warned) >= chores.WarningInterval {
-		r.warned = time.Now()
+	if files, example := round.kept(); files > 0 && ctx.Err() == nil && r.since(r.warned) >= chores.WarningInterval {
+		r.warned = r.env.Now()
 		r.log.Warn("holding replaced files; they will be deleted once the cause is put right",
 			"files", files, "table", example.table.Name(), "cause", example.kept)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -37,14 +38,14 @@ type Store interface {
 func OpenS3(config *tampv1.Store) (Store, error) { return s3store.Open(config) }
 
 // checkOutputs returns why each output that is not known to be sound is not. It fails if the store is down.
-func checkOutputs(ctx context.Context, store Store, outputs []*tampv1.File) (map[string]error, error) {
+func checkOutputs(ctx context.Context, env chores.Env, store Store, outputs []*tampv1.File) (map[string]error, error) {
 	var (
 		mu      sync.Mutex
 		unsound = map[string]error{}
 		failed  int
 	)
 	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(parallelChecks)
+	checks.SetLimit(env.Parallel(parallelChecks))
 	for _, output := range outputs {
 		checks.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -72,13 +73,13 @@ func checkOutputs(ctx context.Context, store Store, outputs []*tampv1.File) (map
 }
 
 // deleteAll returns the cause for each path that may remain. It fails if none went: the store is down.
-func deleteAll(ctx context.Context, store Store, paths []string) (map[string]error, error) {
+func deleteAll(ctx context.Context, env chores.Env, store Store, paths []string) (map[string]error, error) {
 	var (
 		mu        sync.Mutex
 		undeleted = map[string]error{}
 		deletes   errgroup.Group
 	)
-	deletes.SetLimit(parallelDeletes)
+	deletes.SetLimit(env.Parallel(parallelDeletes))
 	// Whole pages keep one request in flight until the collector falls behind. A store works through
 	// a request's objects in turn, so each further one is a further queue at its disk, ahead of writes.
 	for batch := range slices.Chunk(paths, s3store.PageSize) {

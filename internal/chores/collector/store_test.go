@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -46,13 +47,13 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	}
 
 	outputs := []*tampv1.File{{Path: paths[0], Bytes: 3}, {Path: paths[1], Bytes: 4}, {Path: "tamp/absent", Bytes: 3}}
-	unsound, err := checkOutputs(t.Context(), store, outputs)
+	unsound, err := checkOutputs(t.Context(), chores.Machine{}, store, outputs)
 	if err != nil || len(unsound) != 2 || unsound[paths[0]] != nil {
 		t.Fatal(unsound, err)
 	}
 
 	// A second collector may have got to some of them first.
-	undeleted, err := deleteAll(t.Context(), store, append([]string{"tamp/absent"}, paths[1:]...))
+	undeleted, err := deleteAll(t.Context(), chores.Machine{}, store, append([]string{"tamp/absent"}, paths[1:]...))
 	if got := listed(); err != nil || len(undeleted) > 0 || !slices.Equal(got, paths[:1]) {
 		t.Fatal(got, undeleted, err)
 	}
@@ -77,7 +78,7 @@ func BenchmarkDeleteFromARealStore(b *testing.B) {
 	store, paths := realStore(b, b.N)
 	b.ResetTimer()
 	for round := range slices.Chunk(paths, roundFiles) {
-		if undeleted, err := deleteAll(b.Context(), store, round); err != nil || len(undeleted) > 0 {
+		if undeleted, err := deleteAll(b.Context(), chores.Machine{}, store, round); err != nil || len(undeleted) > 0 {
 			b.Fatal(undeleted, err)
 		}
 	}
