@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend/meta"
@@ -12,13 +14,56 @@ import (
 )
 
 const (
-	// The first two are versitygw's names.
+	// These are versitygw's names.
+	etagAttribute      = "etag"
+	uploadAttribute    = "mp-metadata"
 	typeAttribute      = "content-type"
 	checksumsAttribute = "checksums"
-	crcAttribute       = "crc"
+
+	crcAttribute = "crc"
 
 	usualType = "application/octet-stream"
 )
+
+// attributes stores objects' attributes for versitygw. Those of a new object are the last thing that it writes
+// before it names the file, and a copy or a completion offers no other place for a sync between the two.
+type attributes struct {
+	shortAttributes
+	sync func(staged *os.File) error
+
+	mu sync.Mutex
+	// careful counts, by path, the writes in flight that asked for that sync.
+	careful map[string]int
+}
+
+// syncBeforeNaming has the files that are staged for a path synced before they get it, until done is called.
+func (a *attributes) syncBeforeNaming(path string) (done func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.careful[path]++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.careful[path]--
+		if a.careful[path] == 0 {
+			delete(a.careful, path)
+		}
+	}
+}
+
+func (a *attributes) StoreAttribute(staged *os.File, bucket, object, name string, value []byte) error {
+	err := a.shortAttributes.StoreAttribute(staged, bucket, object, name, value)
+	if err != nil || staged == nil || name != etagAttribute && name != uploadAttribute {
+		return err
+	}
+	a.mu.Lock()
+	asked := a.careful[filepath.Join(bucket, object)] > 0
+	a.mu.Unlock()
+	if asked {
+		return a.sync(staged)
+	}
+	return nil
+}
 
 // shortAttributes keeps an ordinary object's attributes within the 88 bytes that an ext4 inode has for them.
 // As versitygw writes them they need a block of their own, which each PUT must write and each delete free. On

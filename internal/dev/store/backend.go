@@ -22,24 +22,40 @@ import (
 // backend replaces the calls of versitygw's that make, list or remove objects.
 type backend struct {
 	*posix.Posix
-	folders *folders
-	sync    bool
+	attributes *attributes
+	folders    *folders
+	sync       bool
 	// These bound the threads that wait for the disk.
 	syncing, listing chan struct{}
 	// naming, by the hash of a path, keeps an object from appearing between a PUT's look for it and that PUT's link.
 	naming [1024]sync.Mutex
-	seed   maphash.Seed
+	// completing, by the hash of an upload's id, lets one call at a time complete it.
+	completing [1024]sync.Mutex
+	seed       maphash.Seed
 }
 
-func newBackend(files *posix.Posix, synced bool) *backend {
-	return &backend{
-		Posix:   files,
+// openBackend also changes the working directory to dir.
+func openBackend(dir string, synced bool) (*backend, error) {
+	b := &backend{
 		folders: newFolders(),
 		sync:    synced,
 		syncing: make(chan struct{}, maxDiskCalls),
 		listing: make(chan struct{}, maxDiskCalls),
 		seed:    maphash.MakeSeed(),
 	}
+	b.attributes = &attributes{sync: b.syncStaged, careful: map[string]int{}}
+	var err error
+	b.Posix, err = posix.New(dir, b.attributes, posix.PosixOpts{
+		ValidateBucketNames: true,
+		Concurrency:         maxDiskCalls,
+		IOBufferSize:        64 << 10,
+		CopyObjectThreshold: 5 << 30, // As in S3. Left at 0, it refuses every copy.
+		ForceNoObjLockFile:  true,    // The folder's lock keeps other gateways out.
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b, reopenUploads()
 }
 
 func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
@@ -64,24 +80,9 @@ func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (
 	return out, err
 }
 
-// UploadPart syncs the part before it has a name, so that a completion after a power cut finds it
-// whole or not at all.
-func (b *backend) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	return b.UploadPartWithPostFunc(ctx, in, b.syncStaged)
-}
-
-func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput) (
-	out s3response.CompleteMultipartUploadResult, version string, err error,
-) {
-	err = b.publish(in.Bucket, in.Key, func(string) (err error) {
-		out, version, err = b.Posix.CompleteMultipartUpload(ctx, in)
-		return err
-	})
-	return out, version, err
-}
-
 func (b *backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func(string) (err error) {
+	err = b.publish(in.Bucket, in.Key, func(path string) (err error) {
+		defer b.attributes.syncBeforeNaming(path)()
 		out, err = b.Posix.CopyObject(ctx, in)
 		return err
 	})

@@ -78,17 +78,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := (meta.XattrMeta{}).Test(cfg.Dir); err != nil {
 		return fmt.Errorf("cannot keep objects in %s: %w; choose a folder on ext4, XFS, Btrfs or APFS", cfg.Dir, err)
 	}
-	files, err := posix.New(cfg.Dir, shortAttributes{}, posix.PosixOpts{
-		ValidateBucketNames: true,
-		Concurrency:         maxDiskCalls,
-		IOBufferSize:        64 << 10,
-		CopyObjectThreshold: 5 << 30, // As in S3. Left at 0, it refuses every copy.
-		ForceNoObjLockFile:  true,    // The folder's lock keeps other gateways out.
-	})
+	files, err := openBackend(cfg.Dir, !cfg.NoSync)
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
 	}
-	if err := ensureBucket(ctx, files, cfg.Bucket, cfg.AccessKey); err != nil {
+	if err := ensureBucket(ctx, files.Posix, cfg.Bucket, cfg.AccessKey); err != nil {
 		return fmt.Errorf("making bucket %q in %s: %w", cfg.Bucket, cfg.Dir, err)
 	}
 	if os.Getenv("GOGC") == "" {
@@ -100,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Ready(address)
 		}
 	}
-	return embedgw.RunVersityGW(ctx, newBackend(files, !cfg.NoSync), &embedgw.Config{
+	return embedgw.RunVersityGW(ctx, files, &embedgw.Config{
 		RootUserAccess:    cfg.AccessKey,
 		RootUserSecret:    cfg.SecretKey,
 		Region:            Region,
@@ -113,7 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxConnections:    maxConnections,
 		MaxRequests:       maxRequests,
 		MultipartMaxParts: 10000,
-		S3Options:         []s3api.Option{s3api.WithOnListen(ready)},
+		S3Options:         []s3api.Option{s3api.WithOnListen(ready), s3api.WithMiddleware("/", finishChunkedBody)},
 	})
 }
 
