@@ -42,7 +42,9 @@ type Forward struct {
 	// From the leader's own door: members that commit far sooner, the quickest first. One should take the shard over.
 	Successors []uint64 `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`
 	// The door's member has given shards away, and wants none back yet.
-	Relieved      bool `protobuf:"varint,10,opt,name=relieved,proto3" json:"relieved,omitempty"`
+	Relieved bool `protobuf:"varint,10,opt,name=relieved,proto3" json:"relieved,omitempty"`
+	// Set while the door's member is using its reserve of memory or disk.
+	Shortage      *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,68 @@ func (x *Forward) GetRelieved() bool {
 	return false
 }
 
+func (x *Forward) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
+}
+
+// Asks leaders to stop the catalog from growing.
+type Shortage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Completes a sentence about the member, such as "is short of memory".
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only tables with at least this many files are refused. 0 means every table.
+	LargeTableFiles uint64 `protobuf:"varint,2,opt,name=large_table_files,json=largeTableFiles,proto3" json:"large_table_files,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Shortage) Reset() {
+	*x = Shortage{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortage) ProtoMessage() {}
+
+func (x *Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
+func (*Shortage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Shortage) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Shortage) GetLargeTableFiles() uint64 {
+	if x != nil {
+		return x.LargeTableFiles
+	}
+	return 0
+}
+
 // From a shard's leader to a door: outcomes and the work on offer. It is also the leader's heartbeat.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -172,7 +236,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +248,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +261,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -285,7 +349,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +361,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +374,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Offer) GetFormat() string {
@@ -359,14 +423,16 @@ type Outcome struct {
 	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
 	// Without its counters.
-	Backup        *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
+	Doubtful      bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +444,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +457,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -485,11 +551,18 @@ func (x *Outcome) GetBackup() *BackupHold {
 	return nil
 }
 
+func (x *Outcome) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x91\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc2\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -503,7 +576,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"successors\x18\t \x03(\x04R\n" +
 	"successors\x12\x1a\n" +
 	"\brelieved\x18\n" +
-	" \x01(\bR\brelieved\"\xa4\x02\n" +
+	" \x01(\bR\brelieved\x12/\n" +
+	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\"N\n" +
+	"\bShortage\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xa4\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -521,7 +598,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\rR\x04rate\x12\x16\n" +
-	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xd0\x03\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xec\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -537,7 +614,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
 	"\x03job\x18\x1f \x01(\x04R\x03job\x12-\n" +
-	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backupB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
+	"\bdoubtful\x18Z \x01(\bR\bdoubtfulB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -551,37 +629,39 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Forward)(nil),       // 0: tamp.wire.Forward
-	(*Report)(nil),        // 1: tamp.wire.Report
-	(*Offer)(nil),         // 2: tamp.wire.Offer
-	(*Outcome)(nil),       // 3: tamp.wire.Outcome
-	(*Command)(nil),       // 4: tamp.wire.Command
-	(*v1.Lease)(nil),      // 5: tamp.v1.Lease
-	(*v1.Verdict)(nil),    // 6: tamp.v1.Verdict
-	(*v1.Refusal)(nil),    // 7: tamp.v1.Refusal
-	(*v1.Table)(nil),      // 8: tamp.v1.Table
-	(*v1.Credential)(nil), // 9: tamp.v1.Credential
-	(*v1.Settings)(nil),   // 10: tamp.v1.Settings
-	(*BackupHold)(nil),    // 11: tamp.wire.BackupHold
+	(*Shortage)(nil),      // 1: tamp.wire.Shortage
+	(*Report)(nil),        // 2: tamp.wire.Report
+	(*Offer)(nil),         // 3: tamp.wire.Offer
+	(*Outcome)(nil),       // 4: tamp.wire.Outcome
+	(*Command)(nil),       // 5: tamp.wire.Command
+	(*v1.Lease)(nil),      // 6: tamp.v1.Lease
+	(*v1.Verdict)(nil),    // 7: tamp.v1.Verdict
+	(*v1.Refusal)(nil),    // 8: tamp.v1.Refusal
+	(*v1.Table)(nil),      // 9: tamp.v1.Table
+	(*v1.Credential)(nil), // 10: tamp.v1.Credential
+	(*v1.Settings)(nil),   // 11: tamp.v1.Settings
+	(*BackupHold)(nil),    // 12: tamp.wire.BackupHold
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	4,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
-	3,  // 1: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
-	2,  // 2: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
-	5,  // 3: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
-	6,  // 4: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
-	7,  // 5: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
-	8,  // 6: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	9,  // 7: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	10, // 8: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
-	11, // 9: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
+	1,  // 1: tamp.wire.Forward.shortage:type_name -> tamp.wire.Shortage
+	4,  // 2: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
+	3,  // 3: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
+	6,  // 4: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
+	7,  // 5: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
+	8,  // 6: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
+	9,  // 7: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
+	10, // 8: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	11, // 9: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
+	12, // 10: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -597,7 +677,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

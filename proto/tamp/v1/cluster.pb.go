@@ -988,9 +988,14 @@ type NodeStatus struct {
 	// Set if asked for.
 	Detail *NodeDetail `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
 	// True if this node is ready, or reaches some shards and knows of no node that reaches more.
-	Serving       bool `protobuf:"varint,16,opt,name=serving,proto3" json:"serving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Serving bool `protobuf:"varint,16,opt,name=serving,proto3" json:"serving,omitempty"`
+	// What this node will run out of, or what will expire, unless an operator acts.
+	Warnings  []string    `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Resources []*Resource `protobuf:"bytes,91,rep,name=resources,proto3" json:"resources,omitempty"`
+	// When the first of this node's certificates expires, in Unix seconds. 0 if it is not secured.
+	CertificateExpiryUnix int64 `protobuf:"varint,92,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1135,6 +1140,90 @@ func (x *NodeStatus) GetServing() bool {
 	return false
 }
 
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCertificateExpiryUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnix
+	}
+	return 0
+}
+
+// Something of which a node keeps a reserve.
+type Resource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "memory" or "disk".
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	UsedBytes uint64 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The use at which ingests begin to be refused.
+	LimitBytes    uint64 `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resource) Reset() {
+	*x = Resource{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resource) ProtoMessage() {}
+
+func (x *Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resource.ProtoReflect.Descriptor instead.
+func (*Resource) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Resource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Resource) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Resource) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
 // The part of a node's status that is larger.
 type NodeDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1246,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1258,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1271,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1240,7 +1329,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1341,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1354,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1311,7 +1400,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1412,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1425,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Worker) GetName() string {
@@ -1415,7 +1504,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1516,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1529,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1468,7 +1557,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1569,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1582,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -1541,7 +1630,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1642,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1655,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -1677,7 +1766,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1778,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1791,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1826,7 +1915,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
-	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\"\x99\x04\n" +
+	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\"\x9e\x05\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -1847,7 +1936,16 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes\x12\x14\n" +
 	"\x05unfit\x18\x0e \x01(\tR\x05unfit\x12+\n" +
 	"\x06detail\x18\x0f \x01(\v2\x13.tamp.v1.NodeDetailR\x06detail\x12\x18\n" +
-	"\aserving\x18\x10 \x01(\bR\aserving\"\xd6\x02\n" +
+	"\aserving\x18\x10 \x01(\bR\aserving\x12\x1a\n" +
+	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
+	"\tresources\x18[ \x03(\v2\x11.tamp.v1.ResourceR\tresources\x126\n" +
+	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\"^\n" +
+	"\bResource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
+	"limitBytes\"\xd6\x02\n" +
 	"\n" +
 	"NodeDetail\x12)\n" +
 	"\aworkers\x18\x01 \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x121\n" +
@@ -1934,7 +2032,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),      // 1: tamp.v1.FindingKind
@@ -1945,14 +2043,15 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Genesis)(nil),       // 6: tamp.v1.Genesis
 	(*ShardStatus)(nil),   // 7: tamp.v1.ShardStatus
 	(*NodeStatus)(nil),    // 8: tamp.v1.NodeStatus
-	(*NodeDetail)(nil),    // 9: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 10: tamp.v1.Histogram
-	(*Worker)(nil),        // 11: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 12: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 13: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 14: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 15: tamp.v1.MemberStatus
-	(*Table)(nil),         // 16: tamp.v1.Table
+	(*Resource)(nil),      // 9: tamp.v1.Resource
+	(*NodeDetail)(nil),    // 10: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 11: tamp.v1.Histogram
+	(*Worker)(nil),        // 12: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 13: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 14: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 15: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 16: tamp.v1.MemberStatus
+	(*Table)(nil),         // 17: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -1963,29 +2062,30 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	6,  // 5: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
 	3,  // 6: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
 	7,  // 7: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	9,  // 8: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 9: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	16, // 10: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	10, // 11: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	10, // 12: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	10, // 13: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	12, // 14: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	16, // 15: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	13, // 16: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 17: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 18: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	15, // 19: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	7,  // 20: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 21: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	11, // 22: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	16, // 23: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	12, // 24: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	8,  // 25: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 8: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	9,  // 9: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	12, // 10: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	17, // 11: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	11, // 12: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	11, // 13: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	11, // 14: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	13, // 15: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	17, // 16: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	14, // 17: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 18: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 19: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	16, // 20: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	7,  // 21: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 22: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	12, // 23: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	17, // 24: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	13, // 25: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	8,  // 26: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2000,7 +2100,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

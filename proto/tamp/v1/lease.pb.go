@@ -162,29 +162,33 @@ const (
 	RefusalCode_REFUSAL_CODE_NO_JOB RefusalCode = 6
 	// The request does not fit the present state.
 	RefusalCode_REFUSAL_CODE_CONFLICT RefusalCode = 7
+	// The call's tamp-cluster header names another cluster than this node's. Try another node.
+	RefusalCode_REFUSAL_CODE_OTHER_CLUSTER RefusalCode = 90
 )
 
 // Enum value maps for RefusalCode.
 var (
 	RefusalCode_name = map[int32]string{
-		0: "REFUSAL_CODE_UNSPECIFIED",
-		1: "REFUSAL_CODE_BAD_REQUEST",
-		2: "REFUSAL_CODE_NOT_FOUND",
-		3: "REFUSAL_CODE_EXISTS",
-		4: "REFUSAL_CODE_THROTTLED",
-		5: "REFUSAL_CODE_DENIED",
-		6: "REFUSAL_CODE_NO_JOB",
-		7: "REFUSAL_CODE_CONFLICT",
+		0:  "REFUSAL_CODE_UNSPECIFIED",
+		1:  "REFUSAL_CODE_BAD_REQUEST",
+		2:  "REFUSAL_CODE_NOT_FOUND",
+		3:  "REFUSAL_CODE_EXISTS",
+		4:  "REFUSAL_CODE_THROTTLED",
+		5:  "REFUSAL_CODE_DENIED",
+		6:  "REFUSAL_CODE_NO_JOB",
+		7:  "REFUSAL_CODE_CONFLICT",
+		90: "REFUSAL_CODE_OTHER_CLUSTER",
 	}
 	RefusalCode_value = map[string]int32{
-		"REFUSAL_CODE_UNSPECIFIED": 0,
-		"REFUSAL_CODE_BAD_REQUEST": 1,
-		"REFUSAL_CODE_NOT_FOUND":   2,
-		"REFUSAL_CODE_EXISTS":      3,
-		"REFUSAL_CODE_THROTTLED":   4,
-		"REFUSAL_CODE_DENIED":      5,
-		"REFUSAL_CODE_NO_JOB":      6,
-		"REFUSAL_CODE_CONFLICT":    7,
+		"REFUSAL_CODE_UNSPECIFIED":   0,
+		"REFUSAL_CODE_BAD_REQUEST":   1,
+		"REFUSAL_CODE_NOT_FOUND":     2,
+		"REFUSAL_CODE_EXISTS":        3,
+		"REFUSAL_CODE_THROTTLED":     4,
+		"REFUSAL_CODE_DENIED":        5,
+		"REFUSAL_CODE_NO_JOB":        6,
+		"REFUSAL_CODE_CONFLICT":      7,
+		"REFUSAL_CODE_OTHER_CLUSTER": 90,
 	}
 )
 
@@ -288,7 +292,9 @@ type Lease struct {
 	// Set for an attempt.
 	Job *Job `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
 	// A pin holds only the table with this id, not a later one of the same name.
-	TableId       uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// Where the lease's files are read and written. If the store moves, open attempts and ingests are late.
+	Store         *Store `protobuf:"bytes,90,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +369,13 @@ func (x *Lease) GetTableId() uint64 {
 		return x.TableId
 	}
 	return 0
+}
+
+func (x *Lease) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 // Reserved runs of one cell, to be replaced by one run.
@@ -1098,11 +1111,11 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"Y\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"Y\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xcb\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf1\x01\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1110,7 +1123,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12(\n" +
 	"\x05table\x18\x04 \x01(\v2\x12.tamp.v1.TableSpecR\x05table\x12\x1e\n" +
 	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x04R\atableId\"\xa0\x01\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\x12$\n" +
+	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xa0\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
@@ -1177,7 +1191,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x16VERDICT_KIND_DUPLICATE\x10\x04\x12\x15\n" +
 	"\x11VERDICT_KIND_LATE\x10\x05\x12\x18\n" +
 	"\x14VERDICT_KIND_TOO_OLD\x10\x06\x12\x18\n" +
-	"\x14VERDICT_KIND_RENEWED\x10\a*\xe7\x01\n" +
+	"\x14VERDICT_KIND_RENEWED\x10\a*\x87\x02\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_CODE_BAD_REQUEST\x10\x01\x12\x1a\n" +
@@ -1186,7 +1200,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x16REFUSAL_CODE_THROTTLED\x10\x04\x12\x17\n" +
 	"\x13REFUSAL_CODE_DENIED\x10\x05\x12\x17\n" +
 	"\x13REFUSAL_CODE_NO_JOB\x10\x06\x12\x19\n" +
-	"\x15REFUSAL_CODE_CONFLICT\x10\aB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x15REFUSAL_CODE_CONFLICT\x10\a\x12\x1e\n" +
+	"\x1aREFUSAL_CODE_OTHER_CLUSTER\x10ZB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_lease_proto_rawDescOnce sync.Once
@@ -1220,26 +1235,28 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*Verdict)(nil),            // 14: tamp.v1.Verdict
 	(*Refusal)(nil),            // 15: tamp.v1.Refusal
 	(*TableSpec)(nil),          // 16: tamp.v1.TableSpec
-	(*Run)(nil),                // 17: tamp.v1.Run
+	(*Store)(nil),              // 17: tamp.v1.Store
+	(*Run)(nil),                // 18: tamp.v1.Run
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
 	16, // 1: tamp.v1.Lease.table:type_name -> tamp.v1.TableSpec
 	5,  // 2: tamp.v1.Lease.job:type_name -> tamp.v1.Job
-	17, // 3: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
-	3,  // 4: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
-	3,  // 5: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
-	17, // 6: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
-	11, // 7: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
-	3,  // 8: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 9: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 10: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 11: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
+	18, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
+	3,  // 5: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
+	3,  // 6: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
+	18, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
+	11, // 8: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
+	3,  // 9: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 10: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 11: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 12: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1247,6 +1264,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 	if File_proto_tamp_v1_lease_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -603,10 +603,12 @@ func (x *Sequence) GetLast() uint64 {
 
 // Some of a table's cells. Each field that is set narrows them. The range includes both ends.
 type Cells struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     *string                `protobuf:"bytes,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
-	MinWindow     *int64                 `protobuf:"varint,2,opt,name=min_window,json=minWindow,proto3,oneof" json:"min_window,omitempty"`
-	MaxWindow     *int64                 `protobuf:"varint,3,opt,name=max_window,json=maxWindow,proto3,oneof" json:"max_window,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition *string                `protobuf:"bytes,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	MinWindow *int64                 `protobuf:"varint,2,opt,name=min_window,json=minWindow,proto3,oneof" json:"min_window,omitempty"`
+	MaxWindow *int64                 `protobuf:"varint,3,opt,name=max_window,json=maxWindow,proto3,oneof" json:"max_window,omitempty"`
+	// Every cell. A drop that has no other field must set this, so that a missing bound cannot empty a table.
+	All           bool `protobuf:"varint,90,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *Cells) GetMaxWindow() int64 {
 		return *x.MaxWindow
 	}
 	return 0
+}
+
+func (x *Cells) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 // An immutable object in the store.
@@ -1133,13 +1142,14 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\":\n" +
 	"\bSequence\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9e\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb0\x01\n" +
 	"\x05Cells\x12!\n" +
 	"\tpartition\x18\x01 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"min_window\x18\x02 \x01(\x03H\x01R\tminWindow\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"max_window\x18\x03 \x01(\x03H\x02R\tmaxWindow\x88\x01\x01B\f\n" +
+	"max_window\x18\x03 \x01(\x03H\x02R\tmaxWindow\x88\x01\x01\x12\x10\n" +
+	"\x03all\x18Z \x01(\bR\x03allB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +

@@ -433,6 +433,18 @@ func (m *Cells) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.All {
+		i--
+		if m.All {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MaxWindow != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxWindow))
 		i--
@@ -982,6 +994,9 @@ func (m *Cells) SizeVT() (n int) {
 	}
 	if m.MaxWindow != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxWindow))
+	}
+	if m.All {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2234,6 +2249,26 @@ func (m *Cells) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxWindow = &v
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field All", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.All = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1107,7 +1107,9 @@ type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Required, so that a delayed retry cannot drop a new table of the same name.
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Makes the call a conflict if the table has any file.
+	IfEmpty       bool `protobuf:"varint,90,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1156,13 @@ func (x *DropTableRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *DropTableRequest) GetIfEmpty() bool {
+	if x != nil {
+		return x.IfEmpty
+	}
+	return false
 }
 
 type ListTablesRequest struct {
@@ -2041,10 +2050,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1e\n" +
-	"\x02in\x18\x04 \x01(\v2\x0e.tamp.v1.CellsR\x02in\"8\n" +
+	"\x02in\x18\x04 \x01(\v2\x0e.tamp.v1.CellsR\x02in\"S\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"+\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
+	"\bif_empty\x18Z \x01(\bR\aifEmpty\"+\n" +
 	"\x11ListTablesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
