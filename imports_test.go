@@ -19,12 +19,13 @@ const module = "github.com/quarrystone/tamp/"
 // Each package may import those listed for it, and the messages.
 var core = map[string][]string{
 	"internal/core/catalog":   {},
+	"internal/core/level0":    {"internal/core/level0/wire"},
 	"internal/core/dispatch":  {"internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/catalog"},
 	"internal/core/histogram": {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
-	"internal/core/shard":     {"internal/core/catalog", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
+	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
 	"internal/core/door":      {"internal/core/catalog", "internal/core/histogram"},
 }
 

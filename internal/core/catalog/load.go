@@ -21,7 +21,9 @@ var ErrNewerFormat = errors.New("the snapshot was written by a newer release: up
 // Load reads what a frozen catalog wrote, to its end, and checks it.
 func Load(from io.Reader) (*Catalog, error) {
 	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10)}
-	if version := r.length(); r.err == nil && version != snapshotVersion {
+	version := r.length()
+	r.levelZero = version == levelZeroVersion
+	if r.err == nil && version != snapshotVersion && !r.levelZero {
 		return nil, fmt.Errorf("%w (format %d, and this release reads %d)", ErrNewerFormat, version, snapshotVersion)
 	}
 	h := &wire.CatalogHeader{}
@@ -76,7 +78,8 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.producers.Set(p.GetName(), p.GetSequence())
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
-		t.runs.pages.Load(newPage(string(data), len(data)))
+		packed := r.runs(string(data))
+		t.runs.pages.Load(newPage(packed, len(packed)))
 	}
 	if err := t.checkOrder(); err != nil {
 		return err
@@ -162,6 +165,8 @@ type snapshotReader struct {
 	in  *bufio.Reader
 	buf []byte
 	err error
+	// The snapshot is of level 0, so its records go through upgrade.go.
+	levelZero bool
 }
 
 func (r *snapshotReader) fail(err error) {

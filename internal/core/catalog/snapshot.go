@@ -13,7 +13,7 @@ import (
 )
 
 // snapshotVersion starts every snapshot. The layout is in wire/snapshot.proto.
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 // A frozen catalog is written out while the live one moves on.
 type frozen struct {

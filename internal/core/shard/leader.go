@@ -42,6 +42,8 @@ type leader struct {
 	claims   []request
 	declined declinedClaims
 	cutAt    time.Duration // When the latest entry was cut.
+	// The next entry is logged even if it is empty.
+	owesEntry bool
 
 	unproposed *proposal // Cut, but refused by the log so far.
 	proposed   []*proposal
@@ -171,17 +173,17 @@ func (l *leader) cut() *proposal {
 		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
 	}
 	requests = l.appendGrants(requests)
-	if len(requests) == 0 && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+	if len(requests) == 0 && !l.owesEntry && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
 	}
-	l.cutAt = l.now
+	l.cutAt, l.owesEntry = l.now, false
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
 	requests = l.appendExpiries(requests, entry.GetTimeMs())
 	entry.Commands = make([]*wire.Command, len(requests))
 	for i, r := range requests {
 		entry.Commands[i] = r.command
 	}
-	return &proposal{l.now, entry, encode(entry), requests}
+	return &proposal{l.now, entry, wire.EncodeEntry(entry), requests}
 }
 
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/dispatch"
 	"github.com/quarrystone/tamp/internal/core/histogram"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -39,29 +38,12 @@ type Shard struct {
 	env     Env
 	now     time.Duration
 	replica *replica.Replica
-	state
+	*State
 	leader *leader // Nil unless this replica leads.
 
 	appliedEntries, appliedCommands, throttledCalls uint64
 	batches                                         histogram.Sizes
 	startDelays                                     histogram.Durations
-}
-
-// state is what a snapshot replaces.
-type state struct {
-	catalog    *catalog.Catalog
-	dispatcher *dispatch.Dispatcher
-}
-
-func stateOf(c *catalog.Catalog) state { return state{c, dispatch.New(c)} }
-
-// Decode reads a snapshot into the form that the replica restores. It is slow, so it runs off the loop.
-func Decode(r io.Reader) (any, error) {
-	c, err := catalog.Load(r)
-	if err != nil {
-		return nil, err
-	}
-	return stateOf(c), nil
 }
 
 // New starts a replica from what its disk holds.
@@ -94,7 +76,7 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 			done(nil, err)
 			return
 		}
-		done(s.catalog, nil)
+		done(s.Current(), nil)
 	})
 }
 
@@ -120,6 +102,9 @@ func (s *Shard) Advance(now time.Duration) (more bool) {
 	// The next entry leaves before the last is applied, so that its syncs overlap the apply.
 	s.propose()
 	more = s.replica.Apply()
+	if !more && !s.copied {
+		s.Current() // So that a replica which waits at level 0 shows what it holds.
+	}
 	if s.leader != nil {
 		more = s.leader.report() || more
 	}
@@ -162,30 +147,28 @@ func (m machine) Apply(_ uint64, data []byte) {
 		m.leader.applyNext()
 		return
 	}
-	entry := &wire.Entry{}
-	if err := entry.UnmarshalVT(data); err != nil {
-		panic(fmt.Sprintf("shard %d: a committed entry does not decode: %v", m.cfg.Shard, err))
+	commands, err := m.Replay(data)
+	if err != nil {
+		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
 	}
-	m.appliedCommands += uint64(len(entry.GetCommands()))
-	m.catalog.Replay(entry)
+	m.appliedCommands += uint64(commands)
 }
 
-func (m machine) Freeze() io.WriterTo {
-	if !m.catalog.Prepare() {
-		return nil
-	}
-	return m.catalog.Freeze()
-}
+func (m machine) Freeze() io.WriterTo { return m.freeze() }
 
 func (m machine) Restore(decoded any) {
 	if decoded == nil {
-		decoded = stateOf(catalog.New(m.cfg.Shard, m.cfg.Genesis.GetIncarnation(), m.cfg.Genesis.GetSettings()))
+		decoded = NewState(m.cfg.Genesis, m.cfg.Shard)
 	}
-	m.state = decoded.(state)
+	m.State = decoded.(*State)
 }
 
+// Lead raises the level one entry early, since a leader plans on the live catalog. That is safe: its term's first
+// entry has committed, so no entry of level 0 can follow. It then logs an entry, so that the followers rise too.
 func (m machine) Lead(term uint64) {
+	raised := m.raiseLevel()
 	m.leader = newLeader(m.Shard, term)
+	m.leader.owesEntry = raised
 	m.dispatcher.SetTime(m.now)
 	m.dispatcher.Lead()
 }
@@ -198,13 +181,5 @@ func (m machine) Follow() {
 
 func (machine) OverrideEntry(random uint32) []byte {
 	op := &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: random, SuspendCredentials: true}}
-	return encode(&wire.Entry{Commands: []*wire.Command{{Op: op}}})
-}
-
-func encode(entry *wire.Entry) []byte {
-	data, err := entry.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("an entry does not encode: %v", err))
-	}
-	return data
+	return wire.EncodeEntry(&wire.Entry{Commands: []*wire.Command{{Op: op}}})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -138,25 +138,18 @@ func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
 	return boot
 }
 
-func decode(t *testing.T, log []*wire.LogEntry) (entries []*wire.Entry) {
-	for _, e := range log {
+// replay returns the state that a shard's snapshot and log make.
+func replay(t *testing.T, folder *logstore.Folder, number uint32, boot replica.Boot) *catalog.Catalog {
+	loaded, err := folder.Snapshots(number).Load(boot.State.Snapshot.File, shard.Decode)
+	must(t, err)
+	state, _ := loaded.(*shard.State)
+	for _, e := range boot.Entries {
 		if len(e.Data) > 0 {
-			entry := &wire.Entry{}
-			must(t, entry.UnmarshalVT(e.Data[1:]))
-			entries = append(entries, entry)
+			_, err := state.Replay(e.Data[1:])
+			must(t, err)
 		}
 	}
-	return entries
-}
-
-func replay(t *testing.T, folder *logstore.Folder, shard uint32, boot replica.Boot) *catalog.Catalog {
-	loaded, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return catalog.Load(r) })
-	must(t, err)
-	c, _ := loaded.(*catalog.Catalog)
-	for _, entry := range decode(t, boot.Entries) {
-		c.Apply(entry)
-	}
-	return c
+	return state.Current()
 }
 
 func expect(t *testing.T, fixture, name, got string) {

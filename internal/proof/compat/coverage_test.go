@@ -8,30 +8,23 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	old "github.com/quarrystone/tamp/internal/core/level0/wire"
 	"github.com/quarrystone/tamp/internal/node/logstore"
-	"github.com/quarrystone/tamp/internal/wire"
 )
 
-var leftOut = []protoreflect.FullName{
-	// These never reach a disk, or change nothing there.
-	"tamp.wire.Command.claim", "tamp.v1.CredentialList.from_copies", "tamp.v1.ImportRequest.dry_run", "tamp.v1.FileRemoval.dry_run",
-	// A member in these states serves nothing until it has recovered.
-	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
-	// It is 0 for the first 512 tokens.
-	"tamp.wire.SavedVerdicts.number",
-	// These came after format version 1, and no fixture is newer.
-	"tamp.v1.Drops.column_digest", "tamp.v1.File.checksum", "tamp.v1.File.column_digest", "tamp.v1.File.tombstones",
-}
+// It is 0 for the first 512 tokens.
+var leftOut = []protoreflect.FullName{"tamp.level0.SavedVerdicts.number"}
 
-// A new field or enum value of a stored message fails here, until a fixture has it.
-func TestTheFixturesHaveEveryStoredField(t *testing.T) {
-	fixtures, err := filepath.Glob("testdata/*")
+// Level 0 is frozen, so its fixture shows that every part of it still works.
+func TestTheFixtureHasEveryFieldOfLevel0(t *testing.T) {
+	fixtures, err := filepath.Glob("testdata/v1")
 	must(t, err)
 	c := coverage{}
 	for _, fixture := range fixtures {
@@ -43,8 +36,12 @@ func TestTheFixturesHaveEveryStoredField(t *testing.T) {
 		for shard := range identity.Genesis.Shards {
 			boot := bootOf(t, folder, shard)
 			c.add(boot.State.ProtoReflect())
-			for _, entry := range decode(t, boot.Entries) {
-				c.add(entry.ProtoReflect())
+			for _, e := range boot.Entries {
+				if len(e.Data) > 0 {
+					entry := &old.Entry{}
+					must(t, entry.UnmarshalVT(e.Data[1:]))
+					c.add(entry.ProtoReflect())
+				}
 			}
 			snapshot, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return io.ReadAll(r) })
 			must(t, err)
@@ -54,7 +51,7 @@ func TestTheFixturesHaveEveryStoredField(t *testing.T) {
 		must(t, folder.Close())
 	}
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		if !c[name] {
+		if !c[name] && strings.HasPrefix(string(name), "tamp.level0.") {
 			t.Errorf("no fixture has %s: add it to the script and write a new fixture, or say in leftOut why none can", name)
 		}
 	}
@@ -122,7 +119,7 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) {
 		}
 	}
 	number() // The version.
-	header, table := &wire.CatalogHeader{}, &wire.TableHeader{}
+	header, table := &old.CatalogHeader{}, &old.TableHeader{}
 	messages(1, header)
 	for range header.Tables {
 		messages(1, table)
@@ -131,9 +128,9 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) {
 		if table.ImportedRuns > 0 {
 			skipPacked()
 		}
-		messages(table.Kept, &wire.KeptRuns{})
+		messages(table.Kept, &old.KeptRuns{})
 	}
-	messages(header.Jobs, &wire.SavedJob{})
-	messages(header.Leases, &wire.SavedLease{})
-	messages(header.VerdictPages, &wire.SavedVerdicts{})
+	messages(header.Jobs, &old.SavedJob{})
+	messages(header.Leases, &old.SavedLease{})
+	messages(header.VerdictPages, &old.SavedVerdicts{})
 }

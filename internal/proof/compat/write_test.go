@@ -116,10 +116,8 @@ func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, 
 		if entry.Commands[0].GetReincarnate() != nil {
 			kind, state.Term = overrideEntry, recovery.OverrideTerm(state.Term, 0)
 		}
-		encoded, err := entry.MarshalVT()
-		must(t, err)
 		state.Commit++
-		w.Entries = append(w.Entries, &wire.LogEntry{Index: state.Commit, Term: state.Term, Data: append([]byte{kind}, encoded...)})
+		w.Entries = append(w.Entries, &wire.LogEntry{Index: state.Commit, Term: state.Term, Data: append([]byte{kind}, wire.EncodeEntry(entry)...)})
 	}
 	must(t, log.Write(w))
 	dir, unclosed := filepath.Join(data, fmt.Sprint("shard-", shard), "log"), t.TempDir()
