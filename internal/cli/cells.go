@@ -79,7 +79,7 @@ type tableDropWindowsCmd struct {
 
 func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 	if c.cellFlags == (cellFlags{}) {
-		return usagef("say which: give --window, --min-window, --max-window or --partition")
+		return usagef("say which: give --window, --min-window, --max-window, --partition or --no-partition")
 	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
 		e, err := measure(ctx, conn, c.Table, c.cells())
@@ -207,12 +207,21 @@ func (c *tableMergeCmd) Run(ctx context.Context, out *console) error {
 }
 
 type cellFlags struct {
-	Partition *string `placeholder:"LABEL" commandLineOnly:"" help:"Only this partition."`
-	Window    *int64  `placeholder:"N" xor:"min-window,max-window" commandLineOnly:"" help:"Only this window."`
-	MinWindow *int64  `placeholder:"N" xor:"min-window" commandLineOnly:"" help:"Only this window and later ones."`
-	MaxWindow *int64  `placeholder:"N" xor:"max-window" commandLineOnly:"" help:"Only this window and earlier ones."`
+	Partition   *string `placeholder:"LABEL" xor:"partition" commandLineOnly:"" help:"Only this partition."`
+	NoPartition bool    `xor:"partition" commandLineOnly:"" help:"Only rows that have no partition."`
+	Window      *int64  `placeholder:"N" xor:"min-window,max-window" commandLineOnly:"" help:"Only this window."`
+	MinWindow   *int64  `placeholder:"N" xor:"min-window" commandLineOnly:"" help:"Only this window and later ones."`
+	MaxWindow   *int64  `placeholder:"N" xor:"max-window" commandLineOnly:"" help:"Only this window and earlier ones."`
+}
+
+// partitionOf joins --partition and --no-partition. It is nil if neither is given.
+func partitionOf(label *string, none bool) *string {
+	if none {
+		return new("")
+	}
+	return label
 }
 
 func (f cellFlags) cells() *tampv1.Cells {
-	return &tampv1.Cells{Partition: f.Partition, MinWindow: cmp.Or(f.Window, f.MinWindow), MaxWindow: cmp.Or(f.Window, f.MaxWindow)}
+	return &tampv1.Cells{Partition: partitionOf(f.Partition, f.NoPartition), MinWindow: cmp.Or(f.Window, f.MinWindow), MaxWindow: cmp.Or(f.Window, f.MaxWindow)}
 }

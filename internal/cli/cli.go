@@ -19,7 +19,7 @@ import (
 )
 
 type commands struct {
-	FlagsFile string `placeholder:"FILE" help:"Read flags from lines of NAME=VALUE. The command line wins, then TAMP_* variables, then this file."`
+	FlagsFile string `anyBytes:"" placeholder:"FILE" help:"Read flags from lines of NAME=VALUE. The command line wins, then TAMP_* variables, then this file."`
 
 	Demo demoCmd `cmd:"" group:"Try it" help:"Drain a backfill on a throwaway cluster, kill its leader, and check every row."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run a store, three coordinators and workers on this machine, until Ctrl-C."`
@@ -88,7 +88,7 @@ func Main() {
 // Run runs one command. The arguments leave out the program's name.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) error {
 	helped := false
-	parser, err := kong.New(&commands{},
+	parser, err := kong.New(&commands{}, append(valueMappers(),
 		kong.Name("tamp"),
 		kong.Description("Tamp hands merge jobs to compaction workers and commits their results. Start with \"tamp demo\"."),
 		kong.Writers(stdout, stderr),
@@ -103,7 +103,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		}),
 		kong.BindFor(ctx),
 		kong.Bind(&console{stdin: stdin, stdout: stdout, stderr: stderr}),
-	)
+	)...)
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return usagef("%w\nSee \"%s --help\".", err, command)
 	}
 	if err != nil {
+		return err
+	}
+	if err := checkRepeats(parsed); err != nil {
 		return err
 	}
 	return parsed.Run()

@@ -27,7 +27,7 @@ type settingFlags struct {
 	NoProgress    milliseconds `placeholder:"TIME" help:"End an attempt or an ingest that makes no progress for this long. At first 10m."`
 	MaxPin        milliseconds `placeholder:"TIME" help:"The longest that a reader may pin a table. At first 1h."`
 	BackupEvery   milliseconds `placeholder:"TIME" help:"The time between scheduled backups. At first 1h."`
-	BackupsKept   uint32       `placeholder:"N" help:"How many backups are kept. At first 24."`
+	BackupsKept   uint32       `placeholder:"N" nonzero:"" help:"How many backups are kept. At first 24."`
 }
 
 func (f settingFlags) settings() *tampv1.Settings {

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
 )
@@ -25,6 +27,9 @@ func settable(flag *kong.Flag) bool {
 
 // Kept, such a comment would become part of a folder's name or a cluster's root. Cut off, it might have been part of one.
 var trailingComment = regexp.MustCompile(`(^|\s)[#;]`)
+
+// A comment must end at any of these, or it would swallow the settings after it.
+var lineBreak = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
 
 type sourcedValue struct{ text, source string }
 
@@ -77,8 +82,11 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 	if err != nil {
 		return fmt.Errorf("read the flags file: %w", err)
 	}
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return fmt.Errorf("read the flags file: %w", err)
+	}
 	seen := map[string]int{}
-	for i, line := range strings.Split(strings.TrimPrefix(string(data), "\ufeff"), "\n") {
+	for i, line := range lineBreak.Split(string(data), -1) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
@@ -96,12 +104,12 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 			return fmt.Errorf("%s: %s is already set on line %d; separate the items of a list with commas", source, name, first)
 		}
 		seen[name] = i + 1
-		if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
+		if len(text) >= 2 && (text[0] == '"' || text[0] == '\'') && text[len(text)-1] == text[0] {
 			text = text[1 : len(text)-1]
 		} else if trailingComment.MatchString(text) {
 			return fmt.Errorf("%s: the value of %s seems to end in a comment; give the comment its own line, or put the whole value in double quotes", source, name)
 		}
-		if _, set := values[name]; !set {
+		if _, set := values[name]; !set && text != "" {
 			values[name] = sourcedValue{text, source}
 		}
 	}

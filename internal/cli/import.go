@@ -27,7 +27,7 @@ const (
 )
 
 type importCmd struct {
-	Manifest   string `arg:"" help:"A JSON Lines file, or - for standard input."`
+	Manifest   string `arg:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
 	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
 	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check that each object is in the store at its size, which takes a request for each. On by default."`
 	connectFlags

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +16,8 @@ import (
 
 // uploadParquet stores each file as it is, as one run.
 func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
-	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete {
-		return nil, usagef("table %q takes only Parquet files, by name, and without --key or --delete", c.Table)
+	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete || c.HeadingLine != 0 {
+		return nil, usagef("table %q takes only Parquet files, by name, and without --key, --delete or --heading-line", c.Table)
 	}
 	var runs []*tampv1.Run
 	for i, name := range c.Files {
@@ -25,7 +25,7 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		runs = append(runs, &tampv1.Run{Partition: c.Partition, Window: c.Window, Files: []*tampv1.File{file}})
+		runs = append(runs, &tampv1.Run{Partition: *cmp.Or(c.Partition, new("")), Window: *cmp.Or(c.Window, new(int64)), Files: []*tampv1.File{file}})
 	}
 	return runs, nil
 }
@@ -48,10 +48,11 @@ func (c *scanCmd) scanParquet(ctx context.Context, out *console, store worker.St
 	if c.Key+c.MinKey+c.MaxKey != "" {
 		return usagef("the keys of Parquet table %q are not text; filter it by partition or window, or query it as in docs/python.md", c.Table)
 	}
-	w := bufio.NewWriter(out.stdout)
+	w := &unfinishedLines{out: out.stdout}
 	var rows uint64
 	err := parquet.Scan(ctx, store, snapshot.Table.Spec, snapshot.Runs, func(_ *tampv1.Run, columns map[string]any) error {
 		return c.count(&rows, printJSON(w, columns))
 	})
-	return errors.Join(c.scanError(out, snapshot, rows, err), w.Flush())
+	err = c.scanError(out, snapshot, rows, err)
+	return errors.Join(err, w.end(err != nil))
 }

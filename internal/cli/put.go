@@ -1,20 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"os"
-	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/cli/rowfile"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -22,15 +14,17 @@ import (
 
 type putCmd struct {
 	tableArg
-	Files []string `arg:"" optional:"" name:"file" help:"Files of rows, oldest first. The default, or -, is standard input."`
+	Files []string `arg:"" optional:"" name:"file" anyBytes:"" help:"Files of rows, oldest first. The default, or -, is standard input."`
 
-	Key       string `placeholder:"FIELD" commandLineOnly:"" help:"Take the key from this field of your own. The value is then the whole record, as JSON."`
-	Value     string `placeholder:"FIELD" commandLineOnly:"" help:"With --key: take the value from this field alone."`
-	Delete    bool   `commandLineOnly:"" help:"Delete every key in the input."`
-	Partition string `placeholder:"LABEL" commandLineOnly:"" help:"The partition of rows that name none. Always put a key in the same partition and window."`
-	Window    int64  `placeholder:"N" commandLineOnly:"" help:"The window of rows that name none, such as the start of their hour in Unix seconds."`
-	Producer  string `placeholder:"NAME" and:"producer" commandLineOnly:"" help:"With --sequence, makes a repeat of this put add nothing."`
-	Sequence  uint64 `placeholder:"N" and:"producer" commandLineOnly:"" help:"1 for the producer's first put to the table, then 2, and so on."`
+	Key         string  `placeholder:"FIELD" commandLineOnly:"" help:"Take the key from this field of your own. The value is then the whole record, as JSON."`
+	Value       string  `placeholder:"FIELD" commandLineOnly:"" help:"With --key: take the value from this field alone."`
+	Delete      bool    `commandLineOnly:"" help:"Delete every key in the input."`
+	HeadingLine uint16  `placeholder:"N" nonzero:"" commandLineOnly:"" help:"The line of a CSV file's heading. Lines above it are passed over."`
+	Partition   *string `placeholder:"LABEL" xor:"partition" commandLineOnly:"" help:"The partition of rows that name none. Always put a key in the same partition and window."`
+	NoPartition bool    `xor:"partition" commandLineOnly:"" help:"Rows that name no partition have none. A delete must say so, if the table has partitions."`
+	Window      *int64  `placeholder:"N" commandLineOnly:"" help:"The window of rows that name none, such as the start of their hour in Unix seconds."`
+	Producer    string  `placeholder:"NAME" and:"producer" commandLineOnly:"" help:"With --sequence, makes a repeat of this put add nothing."`
+	Sequence    uint64  `placeholder:"N" nonzero:"" and:"producer" commandLineOnly:"" help:"1 for the producer's first put to the table, then 2, and so on."`
 	connectFlags
 	jsonFlag
 }
@@ -47,6 +41,8 @@ A Parquet table takes Parquet files that are sorted by its columns:
 	tamp put logs monday.parquet tuesday.parquet`
 }
 
+func (c *putCmd) partition() *string { return partitionOf(c.Partition, c.NoPartition) }
+
 type putResult struct {
 	Rows    int    `json:"rows"`
 	Deletes int    `json:"deletes"`
@@ -61,11 +57,7 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 	}
 	var result putResult
 	err := c.stream(ctx, func(conn *connection) error {
-		upload, err := c.prepare(ctx, out, conn, &result)
-		if err != nil {
-			return fmt.Errorf("nothing was added: %w", err)
-		}
-		return c.ingest(ctx, conn, upload, &result)
+		return c.put(ctx, out, conn, &result)
 	})
 	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
 		result, err = putResult{Duplicate: true}, nil
@@ -89,87 +81,35 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 
 type uploader func(worker.Store, *client.Ingest) ([]*tampv1.Run, error)
 
-// prepare reads rows before there is a lease, which would not outlast a slow pipe.
-func (c *putCmd) prepare(ctx context.Context, out *console, conn *connection, result *putResult) (uploader, error) {
+func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result *putResult) error {
 	askCtx, cancel := conn.bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(askCtx, c.Table)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("nothing was added: %w", err)
 	}
 	if table.Spec.Format == parquet.Name {
-		return func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		return c.ingest(ctx, conn, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			runs, err := c.uploadParquet(ctx, conn, store, ingest)
 			for _, run := range runs {
 				result.Rows += int(run.Files[0].Rows)
 			}
 			return runs, err
-		}, nil
+		}, result)
 	}
-	rows, err := c.readRows(ctx, out)
-	result.Rows = len(rows)
-	for _, row := range rows {
-		if row.Delete {
-			result.Deletes++
-		}
+	// The rows are read before there is a lease, which would not outlast a slow pipe.
+	batch := newRowBatch(table.Spec)
+	defer batch.sorter.Close()
+	if err = c.readRows(ctx, out, batch); err == nil {
+		err = batch.checkDeletes(ctx, conn)
 	}
-	return func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
-		return uploadRuns(ctx, store, ingest, rows)
-	}, err
-}
-
-func (c *putCmd) readRows(ctx context.Context, out *console) ([]rowfile.Row, error) {
-	options := rowfile.Options{KeyField: c.Key, ValueField: c.Value, Partition: c.Partition, Window: c.Window, Delete: c.Delete}
-	if len(c.Files) == 0 {
-		if isTerminal(out.stdin) {
-			fmt.Fprintln(out.stderr, `Type rows such as {"key": "a", "value": "1"}, then Ctrl-D.`)
-		}
-		c.Files = []string{"-"}
+	if err != nil {
+		return fmt.Errorf("nothing was added: %w", err)
 	}
-	var rows []rowfile.Row
-	for _, name := range c.Files {
-		more, err := readRowFile(ctx, name, out.stdin, options)
-		if err != nil && strings.HasSuffix(name, ".parquet") {
-			return nil, fmt.Errorf("%w\nTable %q is not a Parquet table; make one with \"tamp table create --format parquet\"", err, c.Table)
-		} else if err != nil {
-			return nil, err
-		}
-		rows = append(rows, more...)
-	}
-	if len(rows) == 0 {
-		return nil, errors.New("the input has no rows")
-	}
-	return rows, nil
-}
-
-func readRowFile(ctx context.Context, name string, input io.Reader, options rowfile.Options) ([]rowfile.Row, error) {
-	if name == "-" {
-		name = "standard input"
-	} else {
-		file, err := os.Open(name)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
-	}
-	// A read from a terminal or a pipe cannot be cancelled, so Ctrl-C leaves it behind.
-	var rows []rowfile.Row
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		rows, err = rowfile.Read(input, options)
-		done <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case err := <-done:
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		return rows, nil
-	}
+	result.Rows, result.Deletes = batch.rows, batch.deletes
+	return c.ingest(ctx, conn, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		return batch.upload(ctx, store, ingest)
+	}, result)
 }
 
 // beginIngest opens the store first, so that missing keys cost no lease. The caller closes both.
@@ -207,40 +147,4 @@ func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, 
 		return fmt.Errorf("the rows may or may not have been added: %s\nScan for them before you repeat this. With --producer and --sequence a repeat is always safe", trouble(err))
 	}
 	return err
-}
-
-// uploadRuns writes one run for each cell that has rows.
-func uploadRuns(ctx context.Context, store worker.Store, ingest *client.Ingest, rows []rowfile.Row) ([]*tampv1.Run, error) {
-	type cell struct {
-		partition string
-		window    int64
-	}
-	cells := map[cell][]format.Row{}
-	for _, row := range rows {
-		if row.Delete && ingest.Table.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
-			return nil, fmt.Errorf("table %q is append only, and the input deletes the key %q", ingest.Table.Name, row.Key)
-		}
-		at := cell{row.Partition, row.Window}
-		cells[at] = append(cells[at], format.Row{Key: row.Key, Value: row.Value, Deleted: row.Delete})
-	}
-	f, err := formatOf(ingest.Table)
-	if err != nil {
-		return nil, err
-	}
-	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, store, ingest), f)
-	if err != nil {
-		return nil, err
-	}
-	defer writer.Close()
-	var runs []*tampv1.Run
-	for _, at := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int {
-		return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.window, b.window))
-	}) {
-		files, err := writer.WriteRun(cells[at])
-		if err != nil {
-			return nil, err
-		}
-		runs = append(runs, &tampv1.Run{Partition: at.partition, Window: at.window, Files: files})
-	}
-	return runs, nil
 }

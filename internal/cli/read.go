@@ -19,9 +19,9 @@ import (
 
 type filterFlags struct {
 	cellFlags
-	Key    string `placeholder:"KEY" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
-	MinKey string `placeholder:"KEY" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
-	MaxKey string `placeholder:"KEY" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
+	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
+	MinKey string `placeholder:"KEY" anyBytes:"" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
+	MaxKey string `placeholder:"KEY" anyBytes:"" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
 }
 
 func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
@@ -34,7 +34,7 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 	cells := f.cells()
 	return &tampv1.ListFilesRequest{
 		Table:     table,
-		Partition: f.Partition,
+		Partition: cells.Partition,
 		MinWindow: cells.MinWindow,
 		MaxWindow: cells.MaxWindow,
 		MinKey:    bound(f.MinKey),
@@ -94,7 +94,7 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 type scanCmd struct {
 	tableArg
 	filterFlags
-	Limit uint64 `placeholder:"N" commandLineOnly:"" help:"Stop after this many rows."`
+	Limit uint64 `placeholder:"N" nonzero:"" commandLineOnly:"" help:"Stop after this many rows."`
 	connectFlags
 	jsonFlag
 }
@@ -144,7 +144,7 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		printRow, flush := c.printer(out, snapshot)
+		printRow, end := c.printer(out, snapshot)
 		var rows uint64
 		err = format.Scan(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, func(cell *tampv1.Run, row *format.Row) error {
 			// The listing has whole files, which reach beyond the keys that were asked for.
@@ -156,7 +156,7 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		if err = c.scanError(out, snapshot, rows, err); rows == 0 {
 			return err
 		}
-		return errors.Join(err, flush())
+		return errors.Join(err, end(err != nil))
 	})
 }
 
@@ -179,24 +179,25 @@ func (c *scanCmd) scanError(out *console, snapshot *client.Snapshot, rows uint64
 	return nil
 }
 
-func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow func(*tampv1.Run, *format.Row) error, flush func() error) {
-	w := bufio.NewWriter(out.stdout)
+func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow func(*tampv1.Run, *format.Row) error, end func(failed bool) error) {
 	if c.JSON {
+		w := &unfinishedLines{out: out.stdout}
 		return func(cell *tampv1.Run, row *format.Row) error {
 			line := scannedRow{Partition: cell.Partition, Window: cell.Window}
 			line.Key, line.KeyBase64 = textOrBytes(row.Key)
 			line.Value, line.ValueBase64 = textOrBytes(row.Value)
 			return printJSON(w, line)
-		}, w.Flush
+		}, w.end
 	}
 	// A table that uses no cells is shown without their two columns.
 	skip := 2
 	if slices.ContainsFunc(snapshot.Runs, func(run *tampv1.Run) bool { return run.Partition != "" || run.Window != 0 }) {
 		skip = 0
 	}
+	w := bufio.NewWriter(out.stdout)
 	g := newGrid(w, []any{"PARTITION", "WINDOW", "KEY", "VALUE"}[skip:]...)
 	return func(cell *tampv1.Run, row *format.Row) error {
 		g.row([]any{cmp.Or(cell.Partition, "-"), cell.Window, string(row.Key), string(row.Value)}[skip:]...)
 		return g.err
-	}, func() error { return errors.Join(g.flush(), w.Flush()) }
+	}, func(bool) error { return errors.Join(g.flush(), w.Flush()) }
 }

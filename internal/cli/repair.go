@@ -72,7 +72,7 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 
 type tableReplaceFileCmd struct {
 	tableArg
-	Pairs []string `arg:"" name:"path-and-copy" help:"A bad file's path, then a local file with the same rows. Repeat both for each bad file of the run."`
+	Pairs []string `arg:"" name:"path-and-copy" anyBytes:"" help:"A bad file's path, then a local file with the same rows. Repeat both for each bad file of the run."`
 	connectFlags
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -29,11 +31,11 @@ type tableArg struct {
 }
 
 type policyFlags struct {
-	FanIn          uint32       `placeholder:"N" help:"Runs in a job. At first 10."`
+	FanIn          uint32       `placeholder:"N" nonzero:"" help:"Runs in a job. At first 10."`
 	FullRunSize    byteSize     `placeholder:"SIZE" help:"Leave a run of this size alone. At first 1GiB."`
 	TargetFileSize byteSize     `placeholder:"SIZE" help:"Start a new output file at this size. At first 128MiB."`
 	QuietAfter     milliseconds `placeholder:"TIME" help:"Merge fewer or dissimilar runs once they have rested this long. At first 10m."`
-	MaxBacklog     uint64       `placeholder:"RUNS" help:"Make writers wait while the backlog is above this. At first 250000."`
+	MaxBacklog     uint64       `placeholder:"RUNS" nonzero:"" help:"Make writers wait while the backlog is above this. At first 250000."`
 	Planner        *string      `enum:"tamp,own" placeholder:"tamp|own" help:"Who plans the jobs: Tamp, or the engine's own planner. At first tamp."`
 }
 
@@ -55,7 +57,7 @@ func (f policyFlags) policy() *tampv1.Policy {
 type tableCreateCmd struct {
 	tableArg
 	Format        string `default:"sstable" help:"The files' format. Only workers that declare it get the table's jobs."`
-	FormatOptions string `placeholder:"TEXT" help:"Passed to the format's writer and merger."`
+	FormatOptions string `placeholder:"TEXT" mayBeEmpty:"" help:"Passed to the format's writer and merger."`
 	AppendOnly    bool   `help:"Keep every row, as a Parquet table always does. By default a key's newest row hides the others."`
 	policyFlags
 	connectFlags
@@ -71,6 +73,9 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	if notBuiltIn == nil {
 		if _, err := f.Codec(spec); err != nil {
 			return usageError{err}
+		}
+		if err := checkOptionsAreUsed(spec); err != nil {
+			return err
 		}
 	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
@@ -95,8 +100,21 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	})
 }
 
+// checkOptionsAreUsed refuses options that a built-in format would pass over. The formats
+// cannot refuse them, since tables that were made with such options must go on merging.
+func checkOptionsAreUsed(spec *tampv1.TableSpec) error {
+	switch {
+	case spec.FormatOptions == "":
+	case spec.Format == sstable.Name:
+		return usagef("the format %s has no options, so --format-options would be ignored; for a Parquet table, add --format parquet", spec.Format)
+	case !jsontext.Value(spec.FormatOptions).IsValid():
+		return usagef("--format-options must be one JSON object that gives each name once, or a part of it would be ignored")
+	}
+	return nil
+}
+
 type tableListCmd struct {
-	Prefix string `arg:"" optional:"" help:"Only names that start with this."`
+	Prefix string `arg:"" optional:"" mayBeEmpty:"" help:"Only names that start with this."`
 	connectFlags
 	jsonFlag
 }

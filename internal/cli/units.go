@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -11,6 +12,10 @@ import (
 type byteSize uint64
 
 func (s *byteSize) UnmarshalText(text []byte) error {
+	// The library drops commas, so it would read one and a half, as much of the world writes it, as 15.
+	if bytes.ContainsRune(text, ',') {
+		return fmt.Errorf("%q has a comma, which could mark decimals or thousands; write a size such as 1.5GiB or 1500MiB", text)
+	}
 	n, err := humanize.ParseBytes(string(text))
 	if err != nil || n == 0 {
 		return fmt.Errorf("%q is not a size such as 128MiB", text)

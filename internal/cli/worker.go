@@ -38,7 +38,7 @@ type workerCmd struct {
 	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
 	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
-	Exec        []string      `sep:"none" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
+	Exec        []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
 	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
 	logFlags
 }

@@ -10,96 +10,135 @@ import (
 	"strings"
 )
 
-// A title, a note or Excel's "sep=" line may stand above the heading.
-const linesAboveHeadingMax = 10
+// betweenCSVRecords is what the parser passes over before a record: empty lines.
+const betweenCSVRecords = "\r\n"
 
-// findHeading returns the first line that has the key's column, and the separator under which it does.
-func findHeading(data []byte, keyNames []string) (offset int, separator rune, found bool) {
-	above := 0
-	for line := range bytes.Lines(data) {
-		for _, separator := range ",;\t|" {
-			cells, _ := newCSVReader(line, separator).Read() // A line that does not parse is not the heading.
-			for _, name := range keyNames {
-				if slices.ContainsFunc(cells, func(cell string) bool { return sameName(cell, name) }) {
-					return offset, separator, true
-				}
-			}
-		}
-		if above++; above > linesAboveHeadingMax {
-			break
-		}
-		offset += len(line)
-	}
-	return 0, 0, false
+func blank(cells ...string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }
 
-func newCSVReader(data []byte, separator rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(data))
-	reader.Comma = separator
-	reader.FieldsPerRecord = -1
-	return reader
-}
-
-func blank(cells ...string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
-
-func readCSV(data []byte, keyNames []string, add func([]field) error) error {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && !bytes.HasPrefix(data[i:], []byte("\r\n")) {
-		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n")) // Excel's "CSV (Macintosh)".
+func (o Options) readCSV(s *source, head []byte, add func([]field) error) error {
+	first, separator, err := o.findHeading(head, s.lineEnd)
+	if err != nil {
+		return err
 	}
-	offset, separator, found := findHeading(data, keyNames)
-	if !found {
-		first, _, _ := bytes.Cut(bytes.TrimSpace(data), []byte("\n"))
-		return fmt.Errorf("the input is not JSON, and as CSV it has no column %q; add a heading such as key,value or name the key's column with --key. It begins %.80q",
-			keyNames[0], bytes.TrimSpace(first))
-	}
-	above := bytes.Count(data[:offset], []byte("\n"))
-	reader := newCSVReader(data[offset:], separator)
-	var heading []string
+	s.skip(first.offset, first.number-1)
+	reader := csv.NewReader(s)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	// A heading such as "key, value" shows that the space belongs to the separator.
+	gaps := strings.Count(first.text, string(separator))
+	reader.TrimLeadingSpace = separator != '\t' && gaps > 0 && gaps == strings.Count(first.text, string(separator)+" ")
+
+	var table csvTable
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("line %d: %w; put the whole cell in quotes, and double each quote inside it", above+parseErr.StartLine, parseErr.Err)
+			err = fmt.Errorf("%w; put the whole cell in quotes, and double each quote inside it", parseErr.Err)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
+			return fmt.Errorf("line %d: %w", s.nextLine(betweenCSVRecords), err)
+		}
+		typed, line, err := s.take(reader.InputOffset(), betweenCSVRecords)
+		if err != nil {
 			return err
-		case heading == nil:
-			// A heading such as "key, value" shows that the space belongs to the separator.
-			padded := len(cells) > 1 && !slices.ContainsFunc(cells[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
-			heading, reader.TrimLeadingSpace = cells, padded && separator != '\t'
-		case blank(cells...):
-		default:
-			record, err := csvRecord(heading, cells)
-			if err == nil {
-				err = add(record)
-			}
-			if err != nil {
-				line, _ := reader.FieldPos(0)
-				return fmt.Errorf("line %d: %w", above+line, err)
-			}
+		}
+		if bytes.IndexByte(typed, '"') >= 0 {
+			err = restoreLineBreaks(cells, typed, separator, s.lineEnd)
+		} else if blank(cells...) {
+			continue
+		}
+		if err == nil {
+			err = table.add(cells, add)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 }
 
-// csvRecord lets the empty, unnamed columns of a spreadsheet pass, but drops no text.
-func csvRecord(heading, cells []string) ([]field, error) {
-	if len(cells) < len(heading) && !blank(heading[len(cells):]...) {
-		return nil, fmt.Errorf("the row has %d of the heading's %d cells; complete or remove it", len(cells), len(heading))
+// restoreLineBreaks gives quoted cells their line breaks as they were typed, since the parser turns each into "\n".
+func restoreLineBreaks(cells []string, typed []byte, separator rune, lineEnd byte) error {
+	breaks := "\n" + string(lineEnd)
+	for i, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		// Many programs that write tabs or bars quote nothing, so two stray quotes would join their rows.
+		if (separator == '\t' || separator == '|') && strings.ContainsRune(cell, separator) {
+			return errors.New("a quoted cell spans lines and holds the separator, so it may be several rows with stray quotes; save the file with commas, or as JSON")
+		}
+		var restored strings.Builder
+		for part := range strings.Lines(cell) {
+			text, ends := strings.CutSuffix(part, "\n")
+			restored.WriteString(text)
+			if !ends {
+				break
+			}
+			at := bytes.IndexAny(typed, breaks)
+			if lineEnd == '\n' && at > 0 && typed[at-1] == '\r' {
+				restored.WriteByte('\r')
+			}
+			restored.WriteByte(typed[at])
+			typed = typed[at+1:]
+		}
+		cells[i] = restored.String()
 	}
-	if slices.EqualFunc(cells, heading, sameName) {
-		return nil, errors.New("the heading is repeated; remove it, or give each file to put by itself")
+	return nil
+}
+
+// A csvTable turns lines of cells into records. The first is its heading.
+type csvTable struct {
+	heading []string
+	record  []field
+}
+
+// add lets the empty, unnamed columns of a spreadsheet pass, but drops no text.
+func (t *csvTable) add(cells []string, add func([]field) error) error {
+	switch {
+	case t.heading == nil:
+		return t.setHeading(cells)
+	case !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }):
+		return nil
+	case len(cells) < len(t.heading) && !blank(t.heading[len(cells):]...):
+		return fmt.Errorf("the row has %d of the heading's %d cells; complete or remove it", len(cells), len(t.heading))
+	case t.repeatsHeading(cells):
+		return errors.New("the heading is repeated; remove it, or give each file to put by itself")
 	}
-	var record []field
+	t.record = t.record[:0]
 	for i, cell := range cells {
 		switch {
-		case i < len(heading) && !blank(heading[i]):
-			record = append(record, field{name: strings.TrimSpace(heading[i]), text: cell})
+		case i < len(t.heading) && t.heading[i] != "":
+			t.record = append(t.record, field{name: t.heading[i], text: cell})
 		case !blank(cell):
-			return nil, fmt.Errorf("cell %d, %.40q, has no heading; name its column, or put quotes around a cell that holds the separator", i+1, cell)
+			return fmt.Errorf("cell %d, %.40q, has no heading; name its column, or put quotes around a cell that holds the separator", i+1, cell)
 		}
 	}
-	return record, nil
+	return add(t.record)
+}
+
+func (t *csvTable) setHeading(cells []string) error {
+	seen := map[string]bool{}
+	for _, cell := range cells {
+		name := strings.TrimSpace(cell)
+		if seen[name] && name != "" {
+			return fmt.Errorf("two columns are named %q; rename one", name)
+		}
+		seen[name] = true
+		t.heading = append(t.heading, name)
+	}
+	return nil
+}
+
+// repeatsHeading finds the heading of a second file that was joined to the first, in whatever order it has its columns.
+func (t *csvTable) repeatsHeading(cells []string) bool {
+	for _, name := range t.heading {
+		matches := func(cell string) bool { return sameName(strings.TrimPrefix(cell, "\ufeff"), name) }
+		if name != "" && !slices.ContainsFunc(cells, matches) {
+			return false
+		}
+	}
+	return true
 }

@@ -1,31 +1,30 @@
 // Package rowfile reads the rows that people hand to "tamp put": JSON Lines, a JSON array, or CSV.
+//
+// It streams, so an input may have any size. Bytes that differ in the input differ in the rows, and
+// input that could be read in two ways is refused with its line.
 package rowfile
 
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/go-json-experiment/json/jsontext"
 )
-
-// BytesMax bounds one input, which is held and sorted in memory.
-const BytesMax = 256 << 20
 
 // Row is one write or one delete.
 type Row struct {
-	Partition  string
-	Window     int64
-	Key, Value []byte
-	Delete     bool
+	Partition string
+	Window    int64
+	// These are false if neither the record nor the options name that part of the cell.
+	HasPartition, HasWindow bool
+	Key, Value              []byte
+	Delete                  bool
 }
 
 // Options say how records become rows.
@@ -35,11 +34,13 @@ type Options struct {
 	KeyField string
 	// ValueField goes with KeyField. Empty means that the value is the whole record, as a JSON object.
 	ValueField string
-	// The cell of rows that name none.
-	Partition string
-	Window    int64
+	// The cell of rows that name none. Each is nil if the user has not said.
+	Partition *string
+	Window    *int64
 	// Delete makes every row a delete.
 	Delete bool
+	// HeadingLine is the line of a CSV file's heading, counted from 1. With 0 it is looked for.
+	HeadingLine int
 }
 
 // A field is one named value of a record. Its text is a string's content, or any other JSON value as written.
@@ -53,38 +54,28 @@ func (f field) null() bool { return f.notString && f.text == "null" }
 // sameName ignores the capitals and padding that spreadsheets' headings tend to have.
 func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }
 
-// Read returns all the rows, in order, or an error that names the line.
-func Read(r io.Reader, options Options) ([]Row, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), BytesMax+1))
+// Read passes the rows to visit, in order. A row and its bytes are valid during the call.
+// An error, visit's own included, ends the reading and names the line.
+func Read(r io.Reader, options Options, visit func(*Row) error) error {
+	s, head, err := newSource(r)
 	if err != nil {
-		return nil, err
-	}
-	if len(data) > BytesMax {
-		return nil, fmt.Errorf("the input is over %d MiB, the most that one put sorts in memory; split it", BytesMax>>20)
-	}
-	number := 0
-	for line := range bytes.Lines(data) {
-		if number++; !utf8.Valid(line) {
-			return nil, fmt.Errorf("line %d is not UTF-8; save the file as UTF-8", number)
-		}
-	}
-	var rows []Row
-	add := func(record []field) error {
-		row, err := options.row(record)
-		rows = append(rows, row)
 		return err
 	}
-	switch start := bytes.TrimSpace(data); {
-	case len(start) == 0:
-	case start[0] == '{' || start[0] == '[':
-		err = readJSON(data, add)
+	var row Row
+	add := func(record []field) error {
+		if err := options.fill(&row, record); err != nil {
+			return err
+		}
+		return visit(&row)
+	}
+	switch start := bytes.TrimSpace(head); {
+	case len(start) == 0 && len(head) < headBytes:
+		return nil
+	case options.HeadingLine == 0 && len(start) > 0 && (start[0] == '{' || start[0] == '['):
+		return readJSON(s, start[0] == '[', add)
 	default:
-		err = readCSV(data, options.keyNames(), add)
+		return options.readCSV(s, head, add)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return rows, nil
 }
 
 func (o Options) keyNames() []string {
@@ -94,60 +85,58 @@ func (o Options) keyNames() []string {
 	return []string{"key", "key_base64"}
 }
 
-func (o Options) row(record []field) (Row, error) {
-	row := Row{Partition: o.Partition, Window: o.Window, Delete: o.Delete}
-	fill := fillStandard
+func (o Options) fill(row *Row, record []field) (err error) {
+	*row = Row{Key: row.Key[:0], Value: row.Value[:0], Delete: o.Delete}
+	if o.Partition != nil {
+		row.Partition, row.HasPartition = *o.Partition, true
+	}
+	if o.Window != nil {
+		row.Window, row.HasWindow = *o.Window, true
+	}
 	if o.KeyField != "" {
-		fill = o.fillNamed
+		err = o.fillNamed(row, record)
+	} else {
+		err = fillStandard(row, record)
 	}
-	if err := fill(&row, record); err != nil {
-		return row, err
-	}
-	if len(row.Key) == 0 {
-		return row, fmt.Errorf("%q is missing or empty, and every row needs a key", o.keyNames()[0])
+	if err == nil && len(row.Key) == 0 {
+		return fmt.Errorf("%q is missing or empty, and every row needs a key", o.keyNames()[0])
 	}
 	if row.Delete {
-		row.Value = nil
+		row.Value = row.Value[:0]
 	}
-	return row, nil
+	return err
 }
 
+var standardNames = [...]string{"key", "value", "delete", "partition", "window"}
+
 func fillStandard(row *Row, record []field) error {
-	var seen []string
+	var seen [len(standardNames)]bool
 	hasValue := false
 	for _, f := range record {
 		name, encoded := strings.CutSuffix(strings.ToLower(strings.TrimSpace(f.name)), "_base64")
-		if slices.Contains(seen, name) {
+		i := slices.Index(standardNames[:], name)
+		switch {
+		case i < 0 || encoded && name != "key" && name != "value":
+			return fmt.Errorf("%q is none of key, value, delete, partition and window; to store whole records, name their key with --key FIELD", f.name)
+		case seen[i]:
 			return fmt.Errorf("the %s is given twice", name)
 		}
-		seen = append(seen, name)
-		content := []byte(f.text)
-		var err error
+		seen[i] = true
+		if f.null() {
+			continue
+		}
+		text := f.text
 		if encoded {
-			if content, err = base64.StdEncoding.DecodeString(f.text); err != nil {
+			content, err := base64.StdEncoding.DecodeString(text)
+			if err != nil {
 				return fmt.Errorf("%q is not base64: %w", f.name, err)
 			}
+			text = string(content)
 		}
-		switch word := strings.ToLower(strings.TrimSpace(f.text)); {
-		case !slices.Contains([]string{"key", "value", "delete", "partition", "window"}, name):
-			return fmt.Errorf("%q is none of key, value, delete, partition and window; to store whole records, name their key with --key FIELD", f.name)
-		case f.null():
-		case name == "key":
-			row.Key = content
-		case name == "value":
-			row.Value, hasValue = content, true
-		case word == "":
-		case name == "partition":
-			row.Partition = string(content)
-		case name == "window":
-			if row.Window, err = strconv.ParseInt(strings.TrimSuffix(word, ".0"), 10, 64); err != nil {
-				return fmt.Errorf("the window is %q, and must be a whole number such as Unix seconds", f.text)
-			}
-		case word == "true" || word == "yes" || word == "1":
-			row.Delete = true
-		case word != "false" && word != "no" && word != "0":
-			return fmt.Errorf("delete is %q, and must be true or false", f.text)
+		if err := row.set(name, text); err != nil {
+			return err
 		}
+		hasValue = hasValue || name == "value"
 	}
 	if len(row.Key) > 0 && !hasValue && !row.Delete {
 		return errors.New(`the row has no value; give one, or delete its key with "delete": true or --delete`)
@@ -155,56 +144,87 @@ func fillStandard(row *Row, record []field) error {
 	return nil
 }
 
-func (o Options) fillNamed(row *Row, record []field) (err error) {
-	if row.Key, _, err = find(record, o.KeyField); err != nil || row.Delete {
+// set takes one of the standard fields. An empty partition or window leaves the flag's in place.
+func (row *Row) set(name, text string) error {
+	switch name {
+	case "key":
+		row.Key = append(row.Key, text...)
+	case "value":
+		row.Value = append(row.Value, text...)
+	case "partition":
+		if text != "" {
+			row.Partition, row.HasPartition = text, true
+		}
+	case "window":
+		if blank(text) {
+			break
+		}
+		window, err := strconv.ParseInt(strings.TrimSuffix(strings.TrimSpace(text), ".0"), 10, 64)
+		if err != nil {
+			return fmt.Errorf("the window is %q, and must be a whole number such as Unix seconds", text)
+		}
+		row.Window, row.HasWindow = window, true
+	case "delete":
+		switch strings.ToLower(strings.TrimSpace(text)) {
+		case "true", "yes", "1":
+			row.Delete = true
+		case "false", "no", "0":
+			if row.Delete {
+				return fmt.Errorf("delete is %q, but --delete would delete the key; leave one of them out", text)
+			}
+		case "":
+		default:
+			return fmt.Errorf("delete is %q, and must be true or false", text)
+		}
+	}
+	return nil
+}
+
+func (o Options) fillNamed(row *Row, record []field) error {
+	key, _, err := find(record, o.KeyField)
+	row.Key = append(row.Key, key...)
+	if err != nil || row.Delete {
 		return err
 	}
 	if o.ValueField == "" {
-		row.Value = object(record)
+		row.Value = appendObject(row.Value, record)
 		return nil
 	}
-	var found bool
-	if row.Value, found, err = find(record, o.ValueField); err == nil && !found {
+	value, found, err := find(record, o.ValueField)
+	if err == nil && !found {
 		return fmt.Errorf("%q, which --value names, is missing or null", o.ValueField)
 	}
+	row.Value = append(row.Value, value...)
 	return err
 }
 
-func find(record []field, name string) (content []byte, found bool, err error) {
+func find(record []field, name string) (text string, found bool, err error) {
 	for _, f := range record {
 		if !sameName(f.name, name) || f.null() {
 			continue
 		}
 		if found {
-			return nil, false, fmt.Errorf("two fields are named %q; rename one", name)
+			return "", false, fmt.Errorf("two fields are named %q; rename one", name)
 		}
-		content, found = []byte(f.text), true
+		text, found = f.text, true
 	}
-	return content, found, nil
+	return text, found, nil
 }
 
-// object keeps the fields' order and the numbers' spelling.
-func object(record []field) []byte {
-	var b bytes.Buffer
-	encoder := json.NewEncoder(&b)
-	encoder.SetEscapeHTML(false)
-	quote := func(s string) {
-		_ = encoder.Encode(s)   // A string and a buffer cannot fail.
-		b.Truncate(b.Len() - 1) // The encoder ends each value with a newline.
-	}
-	b.WriteByte('{')
+// appendObject keeps the fields' order and the numbers' spelling. Quoting cannot fail, since all text is UTF-8 by now.
+func appendObject(object []byte, record []field) []byte {
+	object = append(object, '{')
 	for i, f := range record {
 		if i > 0 {
-			b.WriteByte(',')
+			object = append(object, ',')
 		}
-		quote(f.name)
-		b.WriteByte(':')
+		object, _ = jsontext.AppendQuote(object, f.name)
+		object = append(object, ':')
 		if f.notString {
-			b.WriteString(f.text)
+			object = append(object, f.text...)
 		} else {
-			quote(f.text)
+			object, _ = jsontext.AppendQuote(object, f.text)
 		}
 	}
-	b.WriteByte('}')
-	return b.Bytes()
+	return append(object, '}')
 }

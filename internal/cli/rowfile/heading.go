@@ -1,0 +1,111 @@
+package rowfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	separators = ",;\t|"
+	// titleLinesMax is how many lines may stand above a heading that the user has not pointed at.
+	titleLinesMax = 10
+)
+
+// A headLine is one of the first lines of a CSV file.
+type headLine struct {
+	number, offset int
+	text           string
+}
+
+func headLines(head []byte, lineEnd byte, limit int) []headLine {
+	var lines []headLine
+	offset := 0
+	for text := range bytes.SplitAfterSeq(head, []byte{lineEnd}) {
+		if len(lines) == limit {
+			break
+		}
+		lines = append(lines, headLine{len(lines) + 1, offset, strings.TrimRight(string(text), "\r\n")})
+		offset += len(text)
+	}
+	return lines
+}
+
+// cells returns nothing if the line does not parse.
+func (l headLine) cells(separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(l.text))
+	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'
+	cells, err := reader.Read()
+	if err != nil {
+		return nil
+	}
+	return cells
+}
+
+// keySeparator returns the separator under which the line has the key's column, if there is one.
+func (l headLine) keySeparator(keyNames []string) (rune, bool) {
+	for _, separator := range separators {
+		for _, cell := range l.cells(separator) {
+			if slices.ContainsFunc(keyNames, func(name string) bool { return sameName(cell, name) }) {
+				return separator, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// findHeading returns the heading's line and the file's separator. It passes over no line that
+// could be a row, and refuses a file in which two lines could be the heading.
+func (o Options) findHeading(head []byte, lineEnd byte) (headLine, rune, error) {
+	lines := headLines(head, lineEnd, max(titleLinesMax+1, o.HeadingLine))
+	if o.HeadingLine > 0 {
+		lines = lines[min(o.HeadingLine-1, len(lines)):min(o.HeadingLine, len(lines))]
+	}
+	for i, line := range lines {
+		separator, found := line.keySeparator(o.keyNames())
+		if !found {
+			continue
+		}
+		columns := len(line.cells(separator))
+		for _, above := range lines[:i] {
+			if !above.isTitle(separator, columns) {
+				return line, 0, fmt.Errorf("line %d, %.60q, has no column %q. If the heading is line %d and what stands above it is not data, add --heading-line %[4]d",
+					above.number, above.text, o.keyNames()[0], line.number)
+			}
+		}
+		return line, separator, o.checkRivals(line, separator, lines[i+1:])
+	}
+	first := strings.TrimSpace(string(head[:min(len(head), 200)]))
+	if o.HeadingLine > 0 {
+		return headLine{}, 0, fmt.Errorf("line %d, which --heading-line names, has no column %q", o.HeadingLine, o.keyNames()[0])
+	}
+	return headLine{}, 0, fmt.Errorf("the input is not JSON, and as CSV it has no column %q; add a heading such as key,value or name the key's column with --key. It begins %.80q",
+		o.keyNames()[0], strings.FieldsFunc(first+"\n ", func(r rune) bool { return r == '\n' || r == '\r' })[0])
+}
+
+// isTitle reports whether a line above a heading of so many columns cannot be one of its rows:
+// it is empty, is Excel's "sep=" line, or is a single cell where a row has several.
+func (l headLine) isTitle(separator rune, columns int) bool {
+	cells := l.cells(separator)
+	return blank(l.text) || cells != nil && blank(cells...) || l.text == "sep="+string(separator) || len(cells) == 1 && columns > 1
+}
+
+// checkRivals looks for a line below that names the key in another column, as the real heading does
+// under a title such as "Sorted by,id". Without --key every column's name is checked, so no title can pass.
+func (o Options) checkRivals(heading headLine, separator rune, below []headLine) error {
+	if o.KeyField == "" {
+		return nil
+	}
+	names := heading.cells(separator)
+	column := slices.IndexFunc(names, func(name string) bool { return sameName(name, o.KeyField) })
+	for _, line := range below {
+		for i, cell := range line.cells(separator) {
+			if cell = strings.TrimSpace(cell); i != column && (cell == o.KeyField || cell == strings.TrimSpace(names[column])) {
+				return fmt.Errorf("lines %d and %d both name the column %q; say which is the heading, with --heading-line", heading.number, line.number, o.KeyField)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/cli/rowfile"
+)
+
+// A cutChecker collects output, and tells whether put would accept it as it stands.
+type cutChecker struct {
+	got []byte
+}
+
+func (c *cutChecker) accepted() bool {
+	return rowfile.Read(bytes.NewReader(c.got), rowfile.Options{}, func(*rowfile.Row) error { return nil }) == nil
+}
+
+func (c *cutChecker) Write(p []byte) (int, error) {
+	c.got = append(c.got, p...)
+	return len(p), nil
+}
+
+func TestPutRefusesTheOutputOfAScanThatEndedAnywhereButAtItsEnd(t *testing.T) {
+	// Lines of 32 and 64 bytes end just where a buffer does.
+	for padding := range 45 {
+		for _, failed := range []bool{false, true} {
+			out := &cutChecker{}
+			lines, want := &unfinishedLines{out: out}, ""
+			for i := range 300 {
+				line := fmt.Sprintf(`{"key":"%03d","value":"%s"}`+"\n", i, strings.Repeat("}", padding))
+				before := len(out.got)
+				fmt.Fprint(lines, line)
+				want += line
+				if len(out.got) > before && out.accepted() {
+					t.Fatalf("a scan that is killed after %d bytes looks whole", len(out.got))
+				}
+			}
+			if err := lines.end(failed); err != nil || out.accepted() == failed || !failed && string(out.got) != want {
+				t.Fatalf("failed is %v, and the output ends %q: %v", failed, out.got[len(out.got)-20:], err)
+			}
+		}
+	}
+}
