@@ -3,6 +3,8 @@
 package format
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"math/bits"
 
@@ -20,6 +22,9 @@ type Row struct {
 	Key, Value []byte
 	// Deleted marks a tombstone, which has no value. Append-only tables have none.
 	Deleted bool
+	// Older is set by a Reader for an older version of the previous row of its file, which a newest-wins table counts
+	// as overwritten. Any other repeated key is damage in such a table.
+	Older bool
 }
 
 // Hash is what the row adds to a file's digest. Digests are stored, so it must never change.
@@ -55,6 +60,30 @@ type Learner interface {
 	Codec
 	Learn(file io.ReaderAt, size int64) error
 }
+
+// A Seeker is a Codec that can read the rows of a range of keys without reading the whole file.
+type Seeker interface {
+	Codec
+	// NewRangeReader returns a reader of at least the rows in the range. It may give others before and after them.
+	NewRangeReader(file io.ReaderAt, size int64, keys KeyRange) (Reader, error)
+}
+
+// KeyRange includes both of its ends. An end that is nil is open.
+type KeyRange struct{ Min, Max []byte }
+
+// Overlaps reports whether the range has any key from first to last.
+func (r KeyRange) Overlaps(first, last []byte) bool {
+	return bytes.Compare(last, r.Min) >= 0 && (r.Max == nil || bytes.Compare(first, r.Max) <= 0)
+}
+
+// covers reports whether the range has all of a file's keys.
+func (r KeyRange) covers(file *tampv1.File) bool {
+	return r.Overlaps(file.MinKey, file.MinKey) && r.Overlaps(file.MaxKey, file.MaxKey)
+}
+
+// ErrUnsupported is wrapped by a format's errors for a file that is sound, but that it cannot merge without changing
+// what the file means. Such a file stays listed and unmerged, with the reason.
+var ErrUnsupported = errors.New("it is not damaged, but cannot be merged")
 
 // Reader gives one file's rows in the order in which they are stored. An error or a panic marks the
 // file as damaged, unless the store had failed.

@@ -32,6 +32,8 @@ type cursor struct {
 	in           *object
 	reader       Reader
 	rows, digest uint64
+	// partial is set if only some of the file is read, so that its totals cannot be checked.
+	partial bool
 	// lastKey is a copy of the current row's key, once started.
 	lastKey []byte
 	started bool
@@ -44,6 +46,8 @@ type source struct {
 	codec      Codec
 	appendOnly bool
 	distance   *distance
+	// keys is the range that a scan wants. Rows outside it may be left out.
+	keys KeyRange
 }
 
 // fetch gets the run's next file from the store, or sets done.
@@ -52,7 +56,9 @@ func (c *cursor) fetch() error {
 		return nil
 	}
 	began := time.Now()
-	in, err := openObject(c.ctx, c.task, c.files[0])
+	_, seeks := c.codec.(Seeker)
+	c.partial = seeks && !c.keys.covers(c.files[0])
+	in, err := openObject(c.ctx, c.task, c.files[0], c.partial)
 	if err != nil {
 		return err
 	}
@@ -75,6 +81,9 @@ func (c *cursor) next() error {
 		if more {
 			return nil
 		}
+		if err := c.in.verify(); err != nil {
+			return err
+		}
 		c.close()
 	}
 }
@@ -83,7 +92,7 @@ func (c *cursor) read() (more bool, err error) {
 	defer survive(&err)
 	file := c.in.file
 	if c.reader == nil {
-		reader, err := c.codec.NewReader(c.in, c.in.size)
+		reader, err := c.newReader()
 		if err != nil {
 			return false, err
 		}
@@ -98,7 +107,7 @@ func (c *cursor) read() (more bool, err error) {
 	switch order := bytes.Compare(c.row.Key, c.lastKey); {
 	case c.started && order < 0:
 		return false, fmt.Errorf("row %d is out of key order", c.rows)
-	case c.started && order == 0 && !c.appendOnly:
+	case c.started && order == 0 && !c.appendOnly && (!c.row.Older || c.rows == 1):
 		return false, fmt.Errorf("row %d repeats a key, in a newest-wins table", c.rows)
 	case c.row.Deleted && c.appendOnly:
 		return false, fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows)
@@ -115,8 +124,16 @@ func (c *cursor) read() (more bool, err error) {
 	return true, nil
 }
 
+func (c *cursor) newReader() (Reader, error) {
+	if c.partial {
+		return c.codec.(Seeker).NewRangeReader(c.in, c.in.size, c.keys)
+	}
+	return c.codec.NewReader(c.in, c.in.size)
+}
+
 func (c *cursor) checkEnd() error {
 	switch file := c.in.file; {
+	case c.partial:
 	case c.rows != file.Rows:
 		return fmt.Errorf("it has %d rows, not its declared %d", c.rows, file.Rows)
 	case c.rows > 0 && bytes.Compare(c.lastKey, file.MaxKey) > 0:
@@ -144,7 +161,7 @@ func (c *cursor) close() {
 func (c *cursor) teach(learner Learner, file *tampv1.File) (err error) {
 	in := c.in
 	if in == nil || in.file != file {
-		if in, err = openObject(c.ctx, c.task, file); err != nil {
+		if in, err = openObject(c.ctx, c.task, file, true); err != nil {
 			return err
 		}
 		defer in.close()

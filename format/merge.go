@@ -13,23 +13,32 @@ import (
 // Progress is reported, and cancellation noticed, at every so many rows.
 const rowsPerReport = 1024
 
-// Merger returns the means for a worker to do jobs of the format.
-func Merger(f Format) worker.Merger {
-	store := &distance{}
-	return worker.MergerFunc(func(ctx context.Context, task *worker.Task) (worker.Result, error) {
-		out, err := NewRunWriter(ctx, task, f)
-		if err != nil {
-			return worker.Result{}, err
-		}
-		defer out.Close()
-		m := &merge{source: source{ctx, task, out.codec, out.appendOnly, store}, width: store.width(), dropTombstones: task.Job.GetMayDropTombstones()}
-		m.learner, _ = out.codec.(Learner)
-		if err := m.run(task.Job.GetInputs(), out.Add); err != nil {
-			return worker.Result{}, err
-		}
-		files, err := out.EndRun()
-		return worker.Result{Files: files, Drops: &m.drops}, err
-	})
+// Merger returns the means for a worker to do jobs of the format. It is a [worker.Cutter].
+func Merger(f Format) worker.Merger { return &merger{format: f} }
+
+type merger struct {
+	format Format
+	store  distance
+}
+
+func (*merger) HonoursCuts() {}
+
+func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
+	out, err := NewRunWriter(ctx, task, r.format)
+	if err != nil {
+		return worker.Result{}, err
+	}
+	defer out.Close()
+	m := &merge{
+		source: source{ctx: ctx, task: task, codec: out.codec, appendOnly: out.appendOnly, distance: &r.store},
+		width:  r.store.width(), dropTombstones: task.Job.GetMayDropTombstones(),
+	}
+	m.learner, _ = out.codec.(Learner)
+	if err := m.run(task.Job.GetInputs(), out.Add); err != nil {
+		return worker.Result{}, err
+	}
+	files, err := out.EndRun()
+	return worker.Result{Files: files, Drops: &m.drops}, err
 }
 
 // merge is one pass over runs of one cell.

@@ -245,7 +245,7 @@ func TestADamagedInputIsNamed(t *testing.T) {
 		"order": func(tb *table, f *tampv1.File) {
 			first := tb.runs[1].Files[0]
 			tb.memory.SetObject(f.Path, tb.memory.Object(first.Path))
-			f.Bytes, f.Rows, f.Digest, f.MinKey, f.MaxKey = first.Bytes, first.Rows, first.Digest, first.MinKey, first.MaxKey
+			f.Checksum, f.Bytes, f.Rows, f.Digest, f.MinKey, f.MaxKey = first.Checksum, first.Bytes, first.Rows, first.Digest, first.MinKey, first.MaxKey
 		},
 	} {
 		tb := newTable(newestWins, 1000)

@@ -12,30 +12,42 @@ import (
 )
 
 const (
-	// A file of up to wholeBytes takes one request.
-	wholeBytes = 1 << 20
 	// A window starts at minWindow, and doubles up to maxWindow while reads go on from its end.
+	// A file of up to four of the smallest windows takes one request.
 	minWindow = 256 << 10
 	maxWindow = 2 << 20
 	// Enough for a scan of data, beside the index and footer that it looks back at.
 	maxWindows = 3
+	// A seek reads a little here and there, so its windows start smaller.
+	minSeekWindow = 16 << 10
 )
 
 // openObject fetches a small file, or the end of a large one, where formats keep their footers.
-func openObject(ctx context.Context, task *worker.Task, file *tampv1.File) (*object, error) {
-	o := &object{task: task, ctx: ctx, file: file, size: int64(file.Bytes)}
+// If only part of the file will be read, it is not checked against its checksum.
+func openObject(ctx context.Context, task *worker.Task, file *tampv1.File, partial bool) (*object, error) {
+	o := &object{task: task, ctx: ctx, file: file, size: int64(file.Bytes), minWindow: minWindow}
 	if o.size <= 0 {
 		return nil, o.blame(errors.New("its declared size is not that of any file"))
 	}
+	var err error
+	if partial {
+		o.minWindow = minSeekWindow
+	} else if o.verifier, err = task.NewVerifier(ctx, file); err != nil {
+		return nil, err
+	}
 	var tail window
-	if o.size > wholeBytes {
-		tail.offset = o.size - minWindow
+	if o.size > 4*o.minWindow {
+		tail.offset = o.size - o.minWindow
 	}
 	tail.data = make([]byte, o.size-tail.offset)
 	if err := o.fetch(ctx, tail); err != nil {
 		return nil, err
 	}
 	o.windows = append(o.windows, tail)
+	if tail.offset == 0 {
+		// Damage is best found before a format acts on it.
+		return o, o.verify()
+	}
 	return o, nil
 }
 
@@ -52,6 +64,8 @@ type object struct {
 	ctx  context.Context
 	file *tampv1.File
 	size int64
+	// minWindow is the size of the smallest request.
+	minWindow int64
 
 	mu sync.Mutex
 	// windows has the most recently used last.
@@ -62,6 +76,9 @@ type object struct {
 	cancel context.CancelFunc
 	// spare is the buffer of the last window that was dropped.
 	spare []byte
+	// verifier has been given the bytes before verified. It is nil if there is nothing, or nothing more, to check.
+	verifier *worker.Verifier
+	verified int64
 	// failure is kept because a format may wrap, replace or swallow it.
 	failure error
 }
@@ -83,9 +100,36 @@ func (o *object) ReadAt(p []byte, offset int64) (int, error) {
 			o.failure = err
 			return n, err
 		}
+		o.extendChecksum(w)
 		n += copy(p[n:], w.data[at-w.offset:])
 	}
 	return n, nil
+}
+
+func (o *object) extendChecksum(w window) {
+	if o.verifier != nil && w.offset <= o.verified && o.verified < w.end() {
+		_, _ = o.verifier.Write(w.data[o.verified-w.offset:])
+		o.verified = w.end()
+	}
+}
+
+// verify compares the whole file with its checksum. A format that has read it from start to end leaves little to fetch.
+func (o *object) verify() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.verifier == nil {
+		return nil
+	}
+	for o.verified < o.size {
+		w, err := o.windowAt(o.verified, 0)
+		if err != nil {
+			return err
+		}
+		o.extendChecksum(w)
+	}
+	err := o.verifier.Check()
+	o.verifier = nil
+	return err
 }
 
 func (o *object) windowAt(at int64, want int) (window, error) {
@@ -128,7 +172,7 @@ func (o *object) load(at int64, want int) (window, error) {
 }
 
 func (o *object) newWindow(at int64, want int) window {
-	size := int(min(int64(max(want, minWindow)), maxWindow, o.size-at))
+	size := int(min(max(int64(want), o.minWindow), maxWindow, o.size-at))
 	data := o.spare
 	o.spare = nil
 	if cap(data) < size {

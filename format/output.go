@@ -14,14 +14,16 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// RunWriter uploads sorted rows as runs, and starts a new file at the table's target size. Equal
-// keys stay in one file. After an error it takes no more rows.
+// RunWriter uploads sorted rows as runs, and starts a new file at the table's target size and at each
+// of a job's cut keys. Equal keys stay in one file. After an error it takes no more rows.
 type RunWriter struct {
 	ctx         context.Context
 	task        *worker.Task
 	codec       Codec
 	appendOnly  bool
 	targetBytes uint64
+	// cuts are the job's cut keys that are above every key so far.
+	cuts Cuts
 	// named counts the files of all runs, so that no name is used twice.
 	named int
 	err   error
@@ -30,6 +32,18 @@ type RunWriter struct {
 	files  []*tampv1.File
 	out    *worker.Output
 	writer Writer
+}
+
+// Cuts are rising keys, each of which must begin a new file.
+type Cuts [][]byte
+
+// Pass forgets the cuts up to and including key, and reports whether there were any.
+func (c *Cuts) Pass(key []byte) bool {
+	before := len(*c)
+	for len(*c) > 0 && bytes.Compare((*c)[0], key) <= 0 {
+		*c = (*c)[1:]
+	}
+	return len(*c) < before
 }
 
 // NewRunWriter returns a writer of files under a task's lease. For an ingest, make the task with
@@ -41,7 +55,7 @@ func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter,
 	}
 	return &RunWriter{
 		ctx: ctx, task: task, codec: codec, appendOnly: appendOnly(task.Table),
-		targetBytes: cmp.Or(task.Table.GetPolicy().GetTargetFileBytes(), math.MaxUint64),
+		targetBytes: cmp.Or(task.Table.GetPolicy().GetTargetFileBytes(), math.MaxUint64), cuts: task.Job.GetCutKeys(),
 	}, nil
 }
 
@@ -60,13 +74,14 @@ func (w *RunWriter) add(row *Row) error {
 	if len(row.Key) > MaxKeyBytes {
 		return fmt.Errorf("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), MaxKeyBytes)
 	}
+	cut := w.cuts.Pass(row.Key)
 	if w.out != nil {
 		last := w.files[len(w.files)-1].MaxKey
 		order := bytes.Compare(row.Key, last)
 		if order < 0 || order == 0 && !w.appendOnly {
 			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", row.Key, last)
 		}
-		if order > 0 && w.writer.Size() >= w.targetBytes {
+		if cut || order > 0 && w.writer.Size() >= w.targetBytes {
 			if err := w.endFile(); err != nil {
 				return err
 			}
@@ -84,6 +99,9 @@ func (w *RunWriter) add(row *Row) error {
 	file.Rows++
 	file.MaxKey = append(file.MaxKey[:0], row.Key...)
 	*file.Digest += row.Hash()
+	if row.Deleted {
+		*file.Tombstones++
+	}
 	return nil
 }
 
@@ -95,7 +113,7 @@ func (w *RunWriter) startFile(key []byte) (err error) {
 		return err
 	}
 	w.out = out
-	w.files = append(w.files, &tampv1.File{MinKey: bytes.Clone(key), Digest: new(uint64)})
+	w.files = append(w.files, &tampv1.File{MinKey: bytes.Clone(key), Digest: new(uint64), Tombstones: new(uint64)})
 	return nil
 }
 
@@ -107,8 +125,11 @@ func (w *RunWriter) endFile() error {
 		return err
 	}
 	stored, err := out.Finish(w.ctx)
-	file.Path, file.Bytes = stored.GetPath(), stored.GetBytes()
-	return err
+	if err != nil {
+		return err
+	}
+	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
+	return nil
 }
 
 // EndRun returns the run's files once all are in the store. A later Add starts another run.

@@ -2,6 +2,7 @@ package format
 
 import (
 	"context"
+	"slices"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -11,9 +12,17 @@ import (
 // one of the cell's runs. Of a newest-wins table it passes each undeleted key once, with its newest
 // value; of an append-only table, every row. The row's bytes are valid during the call.
 //
-// If the listing was filtered by key, rows outside that range may be stale: skip them. A damaged
+// If the listing was filtered by key, rows outside that range may be stale: use [ScanRange]. A damaged
 // file may be found only at its end, so trust the rows once Scan has returned nil.
 func Scan(ctx context.Context, store worker.Store, f Format, table *tampv1.TableSpec, runs []*tampv1.Run,
+	visit func(cell *tampv1.Run, row *Row) error,
+) error {
+	return ScanRange(ctx, store, f, table, runs, KeyRange{}, visit)
+}
+
+// ScanRange is [Scan] for the rows in a range of keys. If the format's codec is a [Seeker], it fetches little more
+// than those rows, and a file of which it reads only a part is checked only by the format's own checksums.
+func ScanRange(ctx context.Context, store worker.Store, f Format, table *tampv1.TableSpec, runs []*tampv1.Run, keys KeyRange,
 	visit func(cell *tampv1.Run, row *Row) error,
 ) error {
 	codec, err := codecFor(f, table)
@@ -21,16 +30,37 @@ func Scan(ctx context.Context, store worker.Store, f Format, table *tampv1.Table
 		return err
 	}
 	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	m := merge{source: source{ctx, task, codec, appendOnly(table), &distance{}}, width: maxOpening, dropTombstones: true}
+	m := merge{source: source{ctx, task, codec, appendOnly(table), &distance{}, keys}, width: maxOpening, dropTombstones: true}
 	for len(runs) > 0 {
 		cell, n := runs[0], 1
 		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {
 			n++
 		}
-		if err := m.run(runs[:n], func(row *Row) error { return visit(cell, row) }); err != nil {
+		err := m.run(overlapping(runs[:n], keys), func(row *Row) error {
+			if !keys.Overlaps(row.Key, row.Key) {
+				return nil
+			}
+			return visit(cell, row)
+		})
+		if err != nil {
 			return err
 		}
 		runs = runs[n:]
 	}
 	return nil
+}
+
+// overlapping leaves out the files that have no key in the range.
+func overlapping(runs []*tampv1.Run, keys KeyRange) []*tampv1.Run {
+	if keys.Min == nil && keys.Max == nil {
+		return runs
+	}
+	var kept []*tampv1.Run
+	for _, run := range runs {
+		files := slices.DeleteFunc(slices.Clone(run.Files), func(f *tampv1.File) bool { return !keys.Overlaps(f.MinKey, f.MaxKey) })
+		if len(files) > 0 {
+			kept = append(kept, &tampv1.Run{Files: files})
+		}
+	}
+	return kept
 }

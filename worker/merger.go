@@ -16,6 +16,23 @@ type Merger interface {
 	Merge(ctx context.Context, task *Task) (Result, error)
 }
 
+// A Cutter is a [Merger] that starts a new output at each of a job's cut keys. A worker whose mergers are all
+// cutters is also given the jobs that divide a large merge into parts.
+type Cutter interface {
+	Merger
+	// HonoursCuts only marks the type.
+	HonoursCuts()
+}
+
+func allHonourCuts(mergers map[string]Merger) bool {
+	for _, merger := range mergers {
+		if _, ok := merger.(Cutter); !ok {
+			return false
+		}
+	}
+	return true
+}
+
 // MergerFunc makes a function a [Merger].
 type MergerFunc func(ctx context.Context, task *Task) (Result, error)
 

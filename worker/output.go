@@ -42,7 +42,7 @@ func (o *Output) Write(p []byte) (int, error) {
 // Size returns the bytes written so far.
 func (o *Output) Size() int64 { return o.size }
 
-// Finish uploads and closes the output. It returns a file with its path and size, for the caller to complete.
+// Finish uploads and closes the output. It returns a file with its path, size and checksum, for the caller to complete.
 func (o *Output) Finish(ctx context.Context) (*tampv1.File, error) {
 	defer o.Close()
 	if o.spill == nil {

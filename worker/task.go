@@ -41,9 +41,17 @@ func (t *Task) Progress() {
 // Path returns the object key of an output. The name may have letters, digits, '.', '_' and '-'.
 func (t *Task) Path(name string) string { return t.prefix + name }
 
-// Open streams a whole input.
+// Open streams a whole input. If its bytes differ from its checksum, the last read fails with a [*BadInputError].
 func (t *Task) Open(ctx context.Context, file *tampv1.File) (io.ReadCloser, error) {
-	return t.OpenRange(ctx, file, 0, int64(file.GetBytes()))
+	verifier, err := t.NewVerifier(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	body, err := t.OpenRange(ctx, file, 0, int64(file.GetBytes()))
+	if err != nil || verifier == nil {
+		return body, err
+	}
+	return &verifiedInput{body, verifier, file.GetBytes()}, nil
 }
 
 // OpenRange streams part of an input. The range must lie within the file's declared size.
@@ -70,17 +78,21 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 	return io.NewSectionReader(rangeReader{t, ctx, file}, 0, int64(file.GetBytes()))
 }
 
-// Upload stores an output that is already at hand. It returns a file with its path and size, for the caller
-// to complete.
+// Upload stores an output that is already at hand. It returns a file with its path, size and checksum,
+// for the caller to complete.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
 	if t.store == nil {
 		return nil, errNoStore
 	}
 	path := t.Path(name)
+	checksum, err := checksumAndRewind(body, size)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read output %s: %w", name, err)
+	}
 	if err := t.store.Put(ctx, path, upload{body, t}, size); err != nil {
 		return nil, t.storeDown(ctx, err)
 	}
-	return &tampv1.File{Path: path, Bytes: uint64(size)}, nil
+	return &tampv1.File{Path: path, Bytes: uint64(size), Checksum: &checksum}, nil
 }
 
 var errNoStore = errors.New("this worker has no object store; set Config.Store")

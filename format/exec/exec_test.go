@@ -62,7 +62,7 @@ func TestProgramGetsTheJobAndItsOutputsAreUploaded(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	file := &tampv1.File{Path: "t/9-all.txt", Bytes: 4, Rows: 2, MaxKey: []byte("b"), Digest: new(uint64(1<<64 - 1)), Blob: []byte("x")}
+	file := &tampv1.File{Path: "t/9-all.txt", Bytes: 4, Rows: 2, MaxKey: []byte("b"), Digest: new(uint64(1<<64 - 1)), Blob: []byte("x"), Checksum: new(uint32(1386543883))}
 	if !proto.Equal(result.Files[0], file) || !proto.Equal(result.Drops, &tampv1.Drops{Overwritten: 1, Tombstones: 2, Digest: 3}) {
 		t.Errorf("got %v", result)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // Name is the TableSpec.format of tables of Parquet files.
@@ -136,7 +137,11 @@ func (c *codec) describe(file io.ReaderAt, size int64) (_ *tampv1.File, err erro
 		return nil, err
 	}
 	defer rows.Close()
-	described := &tampv1.File{Bytes: uint64(size), Digest: new(uint64)}
+	checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return nil, err
+	}
+	described := &tampv1.File{Bytes: uint64(size), Digest: new(uint64), Checksum: &checksum, Tombstones: new(uint64)}
 	var row format.Row
 	for {
 		switch err := rows.Next(&row); {
