@@ -1,104 +1,106 @@
 package sim
 
 import (
-	"bytes"
-	"slices"
+	"context"
+	"strings"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// An archivist logs the steps of backups as their keepers do, from views that may be old, and without
-// waiting for answers. What a complete backup names must stay in the store.
-type archivist struct{ *client }
+// An archivist is an operator who asks for backups, exports some and deletes some. The shipped keepers do the rest.
+// Once the faults have ended it deletes them all, so that the store can end with just the live files.
+type archivist struct {
+	*client
+	vault *backup.Vault
+}
+
+// A savedBackup is one that has been complete in the store.
+type savedBackup struct {
+	paths map[string]bool
+	// What it names must stay while it is complete, and from an export until an operator begins to delete it.
+	complete, exported bool
+}
+
+func (w *world) vault() *backup.Vault {
+	return backup.NewVault(bucket{w}, w.plan.genesis.GetSettings())
+}
 
 func startArchivist(c *client) {
-	// A hold may be lost with the history that an override gives up.
-	if c.weather.archiving || !c.plan.overrides && !c.plan.idleOperator && c.oneIn(2) {
-		c.weather.archiving = true
-		archivist{c}.rest()
-	}
-}
-
-func (a archivist) rest() {
-	a.after(a.between(50*ms, 300*ms), func() {
-		if h := a.leaderOf(a.groups[catalog.BackupShard]); h != nil {
-			register := h.shard.Catalog().Backups()
-			a.decide(register)
-			for _, g := range a.groups {
-				a.inform(g, register)
+	a := archivist{c, c.vault()}
+	c.spawn(func(ctx context.Context) {
+		for a.sleep(a.between(50*ms, 600*ms)) == nil {
+			if a.plan.archiving || a.weather.healed {
+				a.act(ctx)
 			}
 		}
-		a.rest()
 	})
 }
 
-func (a archivist) send(shard uint32, step *wire.BackupStep) {
-	delay := a.between(0, 5*ms)
-	if a.misbehaves() {
-		delay = a.between(0, 2000*ms)
+// act ignores errors, since what counts is what the store then holds.
+func (a archivist) act(ctx context.Context) {
+	if !a.weather.healed && a.oneIn(2) {
+		begin := backup.Begin(a.plan.genesis, a.Uint64()|1)
+		n := pick(a.world, a.nodes...)
+		begin.WallMs = a.wallClock(n).UnixMilli()
+		commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: begin}}, func(*wire.Outcome) {})
 	}
-	a.after(delay, func() {
-		commandTo(a.process, pick(a.world, a.nodes...).server, &shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}}, func(*wire.Outcome) {})
-	})
-}
-
-func (a archivist) decide(register *wire.Backups) {
-	advance := func(kind wire.BackupStep_Kind, h *wire.BackupHold) {
-		a.send(catalog.BackupShard, &wire.BackupStep{Kind: kind, Number: h.GetNumber()})
-	}
-	for _, h := range register.GetHolds() {
-		switch h.GetState() {
-		case wire.BackupState_BACKUP_STATE_RUNNING:
-			// A keeper asks a quorum first, which knows of at least the endings seen here.
-			if !slices.Contains(a.weather.endedBackups, h.GetNumber()) && a.save(h.GetNumber()) {
-				advance(wire.BackupStep_KIND_COMPLETE, h)
-			} else if a.oneIn(5) {
-				advance(wire.BackupStep_KIND_FAIL, h)
-			}
-		case wire.BackupState_BACKUP_STATE_COMPLETE:
-			if a.weather.healed || a.oneIn(15) {
-				advance(wire.BackupStep_KIND_EXPIRE, h)
-			}
-		case wire.BackupState_BACKUP_STATE_FAILED, wire.BackupState_BACKUP_STATE_EXPIRED:
-			delete(a.store.backups, h.GetNumber())
-			a.weather.endedBackups = append(a.weather.endedBackups, h.GetNumber())
-			advance(wire.BackupStep_KIND_FORGET, h)
+	stored, _ := a.vault.List(ctx)
+	for _, in := range stored {
+		saved := a.store.backups[in.ID]
+		switch {
+		case saved == nil || !in.Complete() && !in.Claimed():
+			// The keepers tidy what is left of a backup, and put back the parts of one that still runs.
+		case a.weather.healed || a.oneIn(20):
+			saved.exported = false
+			_ = a.vault.Delete(ctx, in)
+		case a.oneIn(10) && a.vault.ClaimForExport(ctx, in.ID) == nil:
+			a.reach("backup exported")
+			saved.exported = true
 		}
 	}
-	if !a.weather.healed && a.oneIn(4) {
-		a.send(catalog.BackupShard, &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Request: a.Uint64() | 1, WallMs: 1 + a.Int64N(1000)})
-	}
 }
 
-func (a archivist) inform(g *group, register *wire.Backups) {
-	h := a.leaderOf(g)
-	if h == nil {
+// reviewBackups follows a change to one of the coordinators' own objects.
+func (w *world) reviewBackups(changed string) {
+	if !strings.HasPrefix(changed, root+"/backups/") {
 		return
 	}
-	own, follow := h.shard.Catalog().Backups(), catalog.FollowStep(register)
-	if !bytes.Equal(a.encode(catalog.FollowStep(own)), a.encode(follow)) {
-		a.send(g.id, follow)
+	stored, _ := w.vault().List(context.Background())
+	was := map[backup.ID]bool{}
+	for id, saved := range w.store.backups {
+		was[id], saved.complete = saved.complete, false
 	}
-	if own.GetReleaseFrom() != 0 {
-		a.reach("a backup's files released")
-		a.send(g.id, &wire.BackupStep{Kind: wire.BackupStep_KIND_RELEASE})
+	for _, in := range stored {
+		if !in.Complete() {
+			continue
+		}
+		if w.store.backups[in.ID] == nil {
+			w.reach("backup complete")
+			w.store.backups[in.ID] = &savedBackup{paths: w.pathsIn(in)}
+		}
+		saved := w.store.backups[in.ID]
+		saved.complete = true
+		if was[in.ID] || w.plan.overrides {
+			continue
+		}
+		for path := range saved.paths {
+			if w.store.objects[path] == nil && w.store.lost[path] == nil {
+				w.fail("backup %v is complete, although it names files that have been deleted", in.ID)
+			}
+		}
 	}
 }
 
-// save reports whether every shard's leader had its part.
-func (a archivist) save(number uint64) bool {
+func (w *world) pathsIn(in backup.Info) map[string]bool {
 	paths := map[string]bool{}
-	for _, g := range a.groups {
-		h := a.leaderOf(g)
-		if h == nil || h.shard.Catalog().FrozenForBackup() == nil || catalog.RunningBackup(h.shard.Catalog().Backups()).GetNumber() != number {
-			return false
-		}
-		saved, err := catalog.Load(bytes.NewReader(h.bytesOf(h.shard.Catalog().FrozenForBackup())))
+	for shard := range in.Shards {
+		saved, err := w.vault().Load(context.Background(), in, shard)
 		if err != nil {
-			a.fail("%v froze a backup that does not load: %w", h, err)
-			return false
+			w.fail("backup %v is complete, and does not load: %w", in.ID, err)
+			break
 		}
 		for t := range saved.TablesAfter(0) {
 			t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
@@ -109,16 +111,18 @@ func (a archivist) save(number uint64) bool {
 			})
 		}
 	}
-	a.store.backups[number] = paths
-	return true
+	return paths
 }
 
-// checkNotBackedUp precedes a deletion.
+// checkNotBackedUp precedes a deletion. A hold may be lost with the history that an override gives up.
 func (w *world) checkNotBackedUp(path string) {
-	for number, paths := range w.store.backups {
+	for id, saved := range w.store.backups {
+		if !saved.complete && !saved.exported || w.plan.overrides {
+			continue
+		}
 		w.reach("checked: deletes beside a backup")
-		if paths[path] {
-			w.fail("%s is deleted, although backup %d names it", path, number)
+		if saved.paths[path] {
+			w.fail("%s is deleted, although backup %v names it", path, id)
 		}
 	}
 }

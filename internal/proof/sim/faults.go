@@ -15,9 +15,6 @@ const aftermath = time.Second
 
 // weather is the state of the faults, and of the run's last phases.
 type weather struct {
-	// archiving says that backups are being made, so an archivist that dies must be succeeded.
-	archiving    bool
-	endedBackups []uint64
 	// active holds what ends each fault that is in force.
 	active []func()
 	// traps holds, by the name of a step, a fault that waits for a replica to take it.

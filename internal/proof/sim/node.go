@@ -19,6 +19,8 @@ type node struct {
 	server *server
 	// skew is what its monotonic clock reads ahead of the world's.
 	skew time.Duration
+	// wallSkew is how wrong its wall clock is.
+	wallSkew time.Duration
 	// slowness counts the faults that slow its disk, which does nothing before stalledUntil.
 	slowness     int
 	stalledUntil time.Duration
@@ -72,6 +74,9 @@ func (w *world) startNodes() {
 	genesis := w.plan.genesis
 	for _, member := range genesis.GetMembers() {
 		w.nodes = append(w.nodes, &node{id: member.GetId(), disks: make([]*disk, genesis.GetShards()), skew: w.between(0, time.Hour)})
+	}
+	if w.oneIn(8) {
+		pick(w, w.nodes...).wallSkew = w.between(-48*time.Hour, 48*time.Hour)
 	}
 	for id := range genesis.GetShards() {
 		g := newGroup(id, shard.Members(genesis, id))
@@ -128,7 +133,7 @@ func (s *server) startHost(g *group, d *disk) *host {
 	}
 	s.wake(&h.loop)
 	s.tick(&h.loop, h.shard.Tick)
-	startCollector(h)
+	startChores(h)
 	return h
 }
 

@@ -133,12 +133,17 @@ func (o *operator) alter(change *tampv1.AlterTableRequest, done func()) {
 
 func (o *operator) pause(spec *tampv1.TableSpec) {
 	o.reach("table paused")
-	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(true), DeletingPaused: new(o.oneIn(2))}, func() {
+	deleting := o.oneIn(2)
+	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(o.oneIn(2) || !deleting), DeletingPaused: &deleting}, func() {
+		if deleting && !o.plan.overrides {
+			o.pausedSince[o.ids[spec.GetName()]] = o.now
+		}
 		o.after(o.between(0, 2*time.Second), func() { o.resume(spec) })
 	})
 }
 
 func (o *operator) resume(spec *tampv1.TableSpec) {
+	delete(o.pausedSince, o.ids[spec.GetName()])
 	o.alter(&tampv1.AlterTableRequest{Table: spec.GetName(), MergingPaused: new(false), DeletingPaused: new(false)}, func() { o.weather.operating-- })
 }
 

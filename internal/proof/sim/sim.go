@@ -2,7 +2,7 @@
 //
 // A seed picks a cluster, a load and a set of faults. The run injects the faults, then ends them and
 // demands that the cluster finish all its work. Package check judges what the clients saw, and the
-// simulator checks what they cannot see. One goroutine does it all, so a seed replays exactly.
+// simulator checks what they cannot see. Only one goroutine runs at a time, so a seed replays exactly.
 package sim
 
 import (
@@ -43,6 +43,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func (w *world) play() {
+	defer w.stopRoutines()
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail("panic: %v\n%s", cause, debug.Stack())

@@ -46,7 +46,7 @@ func TestSeeds(t *testing.T) {
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
-		"checked: deletes beside a backup", "a backup's files released",
+		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup step: KIND_FAIL", "backup exported",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
@@ -111,7 +111,7 @@ func TestNarrowConditions(t *testing.T) {
 func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(seed, nil)
-		w.plan.faults, w.plan.ingestGap = nil, 100*ms
+		w.plan.faults, w.plan.ingestGap, w.plan.idleOperator = nil, 100*ms, true
 		w.after(time.Second, func() {
 			for _, n := range w.nodes {
 				w.copyDisks(n)

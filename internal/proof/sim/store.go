@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -29,8 +30,11 @@ type store struct {
 	// imported holds the table of each object that was offered for import, and released those that may go.
 	imported map[string]uint64
 	released map[string]bool
-	// backups holds the paths that each backup names, by its number.
-	backups map[uint64]map[string]bool
+	// own holds the objects that coordinators put, such as the parts of backups.
+	own     map[string][]byte
+	backups map[backup.ID]*savedBackup
+	// requestedBy is the routine that made the latest request.
+	requestedBy *routine
 }
 
 type object struct {
@@ -45,7 +49,7 @@ func (w *world) startStore() {
 	s := &w.store
 	s.objects, s.lost, s.sole = map[string]*object{}, map[string]*object{}, map[string]bool{}
 	s.imported, s.released = map[string]uint64{}, map[string]bool{}
-	s.backups = map[uint64]map[string]bool{}
+	s.own, s.backups = map[string][]byte{}, map[backup.ID]*savedBackup{}
 	// The first table of the first shard has this id.
 	const table = catalog.MaxShards
 	own := w.plan.genesis.GetIncarnation()
@@ -88,7 +92,11 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 
 func (w *world) remove(path string) {
 	w.checkNotBackedUp(path)
-	if name, _ := catalog.ParsePath(root, path); w.store.sole[path] && !w.dropped[name.Table] && !w.dropped[w.store.imported[path]] {
+	name, _ := catalog.ParsePath(root, path)
+	if since, paused := w.pausedSince[name.Table]; paused && w.store.requestedBy.wokeAt > since {
+		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
+	}
+	if w.store.sole[path] && !w.dropped[name.Table] && !w.dropped[w.store.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)

@@ -15,6 +15,7 @@ func TestStalledDisksAreReportedAsThrottlingAndACutIsNot(t *testing.T) {
 		p.genesis.Members, p.genesis.Shards, p.genesis.Replicas = []*tampv1.Member{{Id: 1}, {Id: 2}, {Id: 3}}, 1, 3
 		p.faults, p.ingestGap, p.syncTime = nil, 10*ms, 120*ms
 		w.start()
+		defer w.stopRoutines()
 		w.runUntil(w.between(3*time.Second, 4*time.Second))
 		leader := w.leaderOf(w.groups[0])
 		strike(w)

@@ -37,6 +37,11 @@ type world struct {
 	weather weather
 	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
 	dropped map[uint64]bool
+	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
+	pausedSince map[uint64]time.Duration
+	// routines holds all that were started, and running the one that has the turn, if any.
+	routines []*routine
+	running  *routine
 
 	checker *check.Checker
 	events  int
@@ -47,7 +52,7 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
-		Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, dropped: map[uint64]bool{},
+		Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, dropped: map[uint64]bool{}, pausedSince: map[uint64]time.Duration{},
 		checker: check.New(), digest: xxhash.New(), reached: map[string]int{}, trace: trace,
 	}
 	w.plan = w.drawPlan()
@@ -231,6 +236,8 @@ type plan struct {
 	idleOperator bool
 	// In a curated run, data is also removed, mended and followed.
 	curated bool
+	// In an archiving run, an operator asks for backups.
+	archiving bool
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
@@ -257,7 +264,8 @@ func (w *world) drawPlan() *plan {
 		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), collectGap: 250 * ms, mischief: pick(w, 5, 15, 50),
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
-	p.overrides = w.oneIn(6)
+	p.overrides, p.archiving = w.oneIn(6), w.oneIn(2)
+	p.genesis.Settings.BackupsKept = pick[uint32](w, 1, 2)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.
 	if w.oneIn(20) {
 		p.writers, p.slots, p.ingestGap, p.mischief = 8, 4, 10*ms, 100

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The chores' clock runs this many times as fast as the world's, since they rest for longer than a run lasts.
+const choreSpeed = 20
+
+var (
+	choreEpoch  = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	errNoAnswer = errors.New("no answer came in time")
+)
+
+// A choreHost is what the shipped collector and keeper of backups get from a simulated node. It is their
+// chores.Env, and their shard.
+type choreHost struct{ h *host }
+
+func startChores(h *host) {
+	c, log, store := choreHost{h}, slog.New(slog.DiscardHandler), bucket{h.world}
+	collecting, _ := collector.Chores(c, c, func(*tampv1.Store) (collector.Store, error) { return store, nil }, log)
+	keeping := backup.Chores(c, h.plan.genesis, h.group.id, c, func(s *tampv1.Settings) (*backup.Vault, error) { return backup.NewVault(store, s), nil }, log)
+	for _, chore := range append(collecting, keeping...) {
+		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
+	}
+}
+
+// Now implements chores.Env.
+func (c choreHost) Now() time.Time { return c.h.wallClock(c.h.node) }
+
+func (w *world) wallClock(n *node) time.Time { return choreEpoch.Add(w.now*choreSpeed + n.wallSkew) }
+
+// Sleep implements chores.Env. It leaves short rests as they are, or a run would do little else.
+func (c choreHost) Sleep(_ context.Context, d time.Duration) bool {
+	h := c.h
+	d = max(d/choreSpeed, min(d, h.plan.collectGap), 100*us)
+	if h.sleep(h.between(d, 3*d/2)) != nil {
+		return false
+	}
+	h.running.wokeAt = h.now
+	return true
+}
+
+// Uint64 implements chores.Env.
+func (c choreHost) Uint64() uint64 { return c.h.Uint64() }
+
+// Parallel implements chores.Env.
+func (choreHost) Parallel(int) int { return 1 }
+
+// Leads implements chores.Shard.
+func (c choreHost) Leads() bool { return c.h.leads() && !c.h.running.stopped }
+
+// Inspect implements chores.Shard.
+func (c choreHost) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+	if c.h.running.stopped {
+		return ctx.Err()
+	}
+	f(c.h.shard.Catalog())
+	return nil
+}
+
+// Read implements chores.Shard. As on a real node, f never runs after it has returned.
+func (c choreHost) Read(_ context.Context, f func(*catalog.Catalog)) error {
+	waiting, cause := true, errNoAnswer
+	err := c.h.block(func(done func()) {
+		readCatalog(c.h.process, c.h, func(cat *catalog.Catalog) func() *bool {
+			if waiting {
+				f(cat)
+			}
+			return func() *bool { return new(true) }
+		}, func(answered *bool) {
+			waiting = false
+			if answered != nil {
+				cause = nil
+			}
+			done()
+		})
+	})
+	return errors.Join(err, cause)
+}
+
+// perform logs a command on a shard, through this node's door.
+func (c choreHost) perform(shard uint32, cmd *wire.Command) (outcome *wire.Outcome, err error) {
+	err = c.h.block(func(done func()) {
+		commandTo(c.h.process, c.h.server, &shard, cmd, func(o *wire.Outcome) {
+			outcome = o
+			done()
+		})
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case outcome == nil:
+		return nil, errNoAnswer
+	case outcome.GetRefusal() != nil:
+		return nil, errors.New(outcome.GetRefusal().GetReason())
+	}
+	return outcome, nil
+}
+
+// Log implements collector.Shard.
+func (c choreHost) Log(_ context.Context, reports []*wire.Collected) error {
+	for _, report := range reports {
+		if len(report.GetHold()) > 0 {
+			c.h.reach("garbage held for a missing output")
+		}
+		if _, err := c.perform(c.h.group.id, &wire.Command{Op: &wire.Command_Collected{Collected: report}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Step implements backup.Shard.
+func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
+	c.h.reach("backup step: " + step.GetKind().String())
+	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
+	return outcome.GetBackup(), err
+}
