@@ -14,9 +14,12 @@ import (
 // receiver is the node as its peers see it. It implements transport.Receiver.
 type receiver struct{ *Node }
 
-func (r receiver) Addresses() *transport.AddressBook { return r.member.Load().addresses }
-
-func (r receiver) Greeted(from uint64) { r.member.Load().transport.Redial(from) }
+func (r receiver) Transport() *transport.Transport {
+	if m := r.member.Load(); m != nil {
+		return m.transport
+	}
+	return nil
+}
 
 func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
 	m := r.member.Load()

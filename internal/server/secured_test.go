@@ -136,7 +136,7 @@ func (s *secured) browse(name, method, path string, headers ...string) (code int
 func TestOnlyTheMembersKeyReachesThePeerService(t *testing.T) {
 	s := startSecured(t, 3, client.InitOptions{})
 	join := func(option grpc.DialOption) error {
-		_, err := wire.NewPeerClient(s.dial(0, option)).Join(s.as("root"), &wire.JoinRequest{Name: "n2"})
+		_, err := wire.NewPeerClient(s.dial(0, option)).Identify(s.as("root"), &wire.IdentifyRequest{})
 		return err
 	}
 	own, err := access.LoadSecrets(s.folder.Node())

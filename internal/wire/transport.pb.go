@@ -76,7 +76,9 @@ type Greeting struct {
 	From      uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To        uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The caller's latest, if it has ever moved.
-	Move          *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	Move *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	// Random for each start of the calling process.
+	Process       uint64 `protobuf:"fixed64,5,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,111 @@ func (x *Greeting) GetMove() *Move {
 	return nil
 }
 
+func (x *Greeting) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+type IdentifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_internal_wire_transport_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_transport_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{1}
+}
+
+// One running process of a member.
+type Process struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Member    uint64                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	// As in its greetings.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_internal_wire_transport_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_transport_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Process) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Process) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Process) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Whatever was waiting to be sent. An empty one is a ping.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +261,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_wire_transport_proto_msgTypes[1]
+	mi := &file_internal_wire_transport_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +273,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[1]
+	mi := &file_internal_wire_transport_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +286,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Parcel) GetGreeting() *Greeting {
@@ -227,7 +334,7 @@ type ShardMessage struct {
 
 func (x *ShardMessage) Reset() {
 	*x = ShardMessage{}
-	mi := &file_internal_wire_transport_proto_msgTypes[2]
+	mi := &file_internal_wire_transport_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +346,7 @@ func (x *ShardMessage) String() string {
 func (*ShardMessage) ProtoMessage() {}
 
 func (x *ShardMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[2]
+	mi := &file_internal_wire_transport_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +359,7 @@ func (x *ShardMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMessage.ProtoReflect.Descriptor instead.
 func (*ShardMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardMessage) GetShard() uint32 {
@@ -280,7 +387,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_transport_proto_msgTypes[3]
+	mi := &file_internal_wire_transport_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +399,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[3]
+	mi := &file_internal_wire_transport_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +412,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetMoves() []*Move {
@@ -327,7 +434,7 @@ type CopySnapshotRequest struct {
 
 func (x *CopySnapshotRequest) Reset() {
 	*x = CopySnapshotRequest{}
-	mi := &file_internal_wire_transport_proto_msgTypes[4]
+	mi := &file_internal_wire_transport_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +446,7 @@ func (x *CopySnapshotRequest) String() string {
 func (*CopySnapshotRequest) ProtoMessage() {}
 
 func (x *CopySnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[4]
+	mi := &file_internal_wire_transport_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +459,7 @@ func (x *CopySnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CopySnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopySnapshotRequest) GetGreeting() *Greeting {
@@ -387,7 +494,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_transport_proto_msgTypes[5]
+	mi := &file_internal_wire_transport_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +506,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[5]
+	mi := &file_internal_wire_transport_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +519,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -438,7 +545,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_transport_proto_msgTypes[6]
+	mi := &file_internal_wire_transport_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +557,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[6]
+	mi := &file_internal_wire_transport_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +570,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetName() string {
@@ -487,7 +594,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +606,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +619,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinResponse) GetGenesis() *v1.Genesis {
@@ -556,7 +663,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_transport_proto_msgTypes[8]
+	mi := &file_internal_wire_transport_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +675,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[8]
+	mi := &file_internal_wire_transport_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +688,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Identity) GetGenesis() *v1.Genesis {
@@ -618,7 +725,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	mi := &file_internal_wire_transport_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +737,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	mi := &file_internal_wire_transport_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +750,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Move) GetMember() uint64 {
@@ -671,13 +778,20 @@ var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"r\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x8c\x01\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12#\n" +
-	"\x04move\x18\x04 \x01(\v2\x0f.tamp.wire.MoveR\x04move\"\xfb\x01\n" +
+	"\x04move\x18\x04 \x01(\v2\x0f.tamp.wire.MoveR\x04move\x12\x18\n" +
+	"\aprocess\x18\x05 \x01(\x06R\aprocess\"\x11\n" +
+	"\x0fIdentifyRequest\"P\n" +
+	"\aProcess\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\xfb\x01\n" +
 	"\x06Parcel\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12#\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x0f.tamp.wire.LaneR\x04lane\x12>\n" +
@@ -713,11 +827,12 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number*'\n" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_REPLICA\x10\x00\x12\r\n" +
-	"\tLANE_DOOR\x10\x012\xb7\x01\n" +
+	"\tLANE_DOOR\x10\x012\xf3\x01\n" +
 	"\x04Peer\x122\n" +
 	"\x05Carry\x12\x11.tamp.wire.Parcel\x1a\x12.tamp.wire.Receipt(\x010\x01\x12B\n" +
 	"\fCopySnapshot\x12\x1e.tamp.wire.CopySnapshotRequest\x1a\x10.tamp.wire.Chunk0\x01\x127\n" +
-	"\x04Join\x12\x16.tamp.wire.JoinRequest\x1a\x17.tamp.wire.JoinResponseB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x04Join\x12\x16.tamp.wire.JoinRequest\x1a\x17.tamp.wire.JoinResponse\x12:\n" +
+	"\bIdentify\x12\x1a.tamp.wire.IdentifyRequest\x1a\x12.tamp.wire.ProcessB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_transport_proto_rawDescOnce sync.Once
@@ -732,48 +847,52 @@ func file_internal_wire_transport_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_transport_proto_goTypes = []any{
 	(Lane)(0),                   // 0: tamp.wire.Lane
 	(*Greeting)(nil),            // 1: tamp.wire.Greeting
-	(*Parcel)(nil),              // 2: tamp.wire.Parcel
-	(*ShardMessage)(nil),        // 3: tamp.wire.ShardMessage
-	(*Receipt)(nil),             // 4: tamp.wire.Receipt
-	(*CopySnapshotRequest)(nil), // 5: tamp.wire.CopySnapshotRequest
-	(*Chunk)(nil),               // 6: tamp.wire.Chunk
-	(*JoinRequest)(nil),         // 7: tamp.wire.JoinRequest
-	(*JoinResponse)(nil),        // 8: tamp.wire.JoinResponse
-	(*Identity)(nil),            // 9: tamp.wire.Identity
-	(*Move)(nil),                // 10: tamp.wire.Move
-	(*Forward)(nil),             // 11: tamp.wire.Forward
-	(*Report)(nil),              // 12: tamp.wire.Report
-	(*ReplicaMessage)(nil),      // 13: tamp.wire.ReplicaMessage
-	(*Snapshot)(nil),            // 14: tamp.wire.Snapshot
-	(*v1.Genesis)(nil),          // 15: tamp.v1.Genesis
+	(*IdentifyRequest)(nil),     // 2: tamp.wire.IdentifyRequest
+	(*Process)(nil),             // 3: tamp.wire.Process
+	(*Parcel)(nil),              // 4: tamp.wire.Parcel
+	(*ShardMessage)(nil),        // 5: tamp.wire.ShardMessage
+	(*Receipt)(nil),             // 6: tamp.wire.Receipt
+	(*CopySnapshotRequest)(nil), // 7: tamp.wire.CopySnapshotRequest
+	(*Chunk)(nil),               // 8: tamp.wire.Chunk
+	(*JoinRequest)(nil),         // 9: tamp.wire.JoinRequest
+	(*JoinResponse)(nil),        // 10: tamp.wire.JoinResponse
+	(*Identity)(nil),            // 11: tamp.wire.Identity
+	(*Move)(nil),                // 12: tamp.wire.Move
+	(*Forward)(nil),             // 13: tamp.wire.Forward
+	(*Report)(nil),              // 14: tamp.wire.Report
+	(*ReplicaMessage)(nil),      // 15: tamp.wire.ReplicaMessage
+	(*Snapshot)(nil),            // 16: tamp.wire.Snapshot
+	(*v1.Genesis)(nil),          // 17: tamp.v1.Genesis
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
-	10, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
+	12, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
 	1,  // 1: tamp.wire.Parcel.greeting:type_name -> tamp.wire.Greeting
 	0,  // 2: tamp.wire.Parcel.lane:type_name -> tamp.wire.Lane
-	3,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
-	11, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
-	12, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
-	13, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
-	10, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
+	5,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
+	13, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
+	14, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
+	15, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
+	12, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
 	1,  // 8: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	14, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
-	15, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	10, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	15, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	10, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	2,  // 14: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	5,  // 15: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	7,  // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	4,  // 17: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	6,  // 18: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	8,  // 19: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
+	16, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
+	17, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	12, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	17, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	12, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	4,  // 14: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 15: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	9,  // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 17: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 18: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	8,  // 19: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	10, // 20: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 21: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -792,7 +911,7 @@ func file_internal_wire_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_transport_proto_rawDesc), len(file_internal_wire_transport_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Peer_Carry_FullMethodName        = "/tamp.wire.Peer/Carry"
 	Peer_CopySnapshot_FullMethodName = "/tamp.wire.Peer/CopySnapshot"
 	Peer_Join_FullMethodName         = "/tamp.wire.Peer/Join"
+	Peer_Identify_FullMethodName     = "/tamp.wire.Peer/Identify"
 )
 
 // PeerClient is the client API for Peer service.
@@ -36,6 +37,8 @@ type PeerClient interface {
 	CopySnapshot(ctx context.Context, in *CopySnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// Tells a member with an empty disk which cluster it belongs to.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// Says which process listens at an address. A release from before levels answers "unimplemented".
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*Process, error)
 }
 
 type peerClient struct {
@@ -88,6 +91,16 @@ func (c *peerClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *peerClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*Process, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Process)
+	err := c.cc.Invoke(ctx, Peer_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -100,6 +113,8 @@ type PeerServer interface {
 	CopySnapshot(*CopySnapshotRequest, grpc.ServerStreamingServer[Chunk]) error
 	// Tells a member with an empty disk which cluster it belongs to.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// Says which process listens at an address. A release from before levels answers "unimplemented".
+	Identify(context.Context, *IdentifyRequest) (*Process, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -118,6 +133,9 @@ func (UnimplementedPeerServer) CopySnapshot(*CopySnapshotRequest, grpc.ServerStr
 }
 func (UnimplementedPeerServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedPeerServer) Identify(context.Context, *IdentifyRequest) (*Process, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -176,6 +194,24 @@ func _Peer_Join_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Identify(ctx, req.(*IdentifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -186,6 +222,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Peer_Join_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Peer_Identify_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

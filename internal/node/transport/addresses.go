@@ -6,9 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -48,13 +45,14 @@ func (b *AddressBook) Moves() []*wire.Move {
 	return slices.SortedFunc(maps.Values(b.moves), func(x, y *wire.Move) int { return cmp.Compare(x.Member, y.Member) })
 }
 
-// Settle records that this member is at an address, and reports whether that is a move.
+// Settle records that this member is at an address, and reports whether that is news.
+// The address given at init counts as a move too, so that a member which was replaced by mistake can take its place back.
 // The clock only has to order this move after one that this member has not heard of.
 func (b *AddressBook) Settle(address string, unixMs uint64) (moved bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	last := b.moves[b.self]
-	if address == "" || address == cmp.Or(last.GetAddress(), b.genesis.Members[b.self-1].Address) {
+	if address == "" || address == last.GetAddress() {
 		return false
 	}
 	b.moves[b.self] = &wire.Move{Member: b.self, Address: address, Number: max(last.GetNumber()+1, unixMs)}
@@ -81,16 +79,4 @@ func (b *AddressBook) learn(moves ...*wire.Move) {
 	if learnt {
 		b.changed()
 	}
-}
-
-// admit learns a caller's move, or refuses a caller whose seat has moved on.
-func (b *AddressBook) admit(g *wire.Greeting) error {
-	if known := b.move(g.From); g.Move.GetNumber() < known.GetNumber() {
-		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced; stop it, and remove its data folder",
-			b.genesis.Members[g.From-1].Name, known.Address)
-	}
-	if g.Move.GetMember() == g.From {
-		b.learn(g.Move)
-	}
-	return nil
 }

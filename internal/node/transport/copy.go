@@ -18,7 +18,8 @@ const (
 	maxChunkBytes = 1 << 20
 	// A copy ends when the donor has sent nothing for this long.
 	copyPatience = 5 * time.Second
-	joinTimeout  = time.Second
+	// The member that is asked first looks for a running member of that name.
+	joinTimeout = identifyTimeout + time.Second
 )
 
 // CopySnapshot streams the state that a member lends to consume, over a connection of its own.
@@ -76,7 +77,7 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 
 // CopySnapshot implements wire.PeerServer.
 func (s *Service) CopySnapshot(request *wire.CopySnapshotRequest, stream wire.Peer_CopySnapshotServer) error {
-	if err := s.check(request.Greeting); err != nil {
+	if _, err := s.check(stream.Context(), request.Greeting); err != nil {
 		return err
 	}
 	snapshot, write, err := s.receiver.Lend(stream.Context(), request.Shard, request.Ticket)

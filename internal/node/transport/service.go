@@ -10,17 +10,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Receiver is the node behind a Service. Its methods are called concurrently.
 type Receiver interface {
-	// Genesis returns nil before init. Until then, no other method is called.
-	Genesis() *tampv1.Genesis
-	ID() uint64
-	Addresses() *AddressBook
-	// Greeted says that a member has just connected.
-	Greeted(from uint64)
+	// Transport returns nil before init. Until then, no other method is called.
+	Transport() *Transport
 	// Deliver must not block.
 	Deliver(from uint64, parcel *wire.Parcel)
 	// Lend freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
@@ -58,21 +53,24 @@ func NewService(r Receiver) *Service {
 	return &Service{receiver: r, streams: map[streamKey]*inbound{}}
 }
 
-func (s *Service) check(g *wire.Greeting) error {
-	genesis := s.receiver.Genesis()
-	switch {
-	case genesis == nil:
-		return errNoCluster
-	case g.GetClusterId() != genesis.ClusterId:
-		return status.Errorf(codes.PermissionDenied, "that node belongs to cluster %016x, not %016x; check its address and data folder",
-			genesis.ClusterId, g.GetClusterId())
-	case g.To != s.receiver.ID():
-		return status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
-			genesis.Members[s.receiver.ID()-1].Name)
-	case g.From == 0 || g.From == g.To || g.From > uint64(len(genesis.Members)):
-		return status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
+// check returns the member's transport, unless the caller must be refused.
+func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, error) {
+	t := s.receiver.Transport()
+	if t == nil {
+		return nil, errNoCluster
 	}
-	return s.receiver.Addresses().admit(g)
+	genesis := t.cfg.Genesis
+	switch {
+	case g.GetClusterId() != genesis.ClusterId:
+		return nil, status.Errorf(codes.PermissionDenied, "that node belongs to cluster %016x, not %016x; check its address and data folder",
+			genesis.ClusterId, g.GetClusterId())
+	case g.To != t.cfg.ID:
+		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
+			t.name(t.cfg.ID))
+	case t.peers[g.From] == nil:
+		return nil, status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
+	}
+	return t, t.admit(ctx, g)
 }
 
 // Carry implements wire.PeerServer.
@@ -81,7 +79,8 @@ func (s *Service) Carry(stream wire.Peer_CarryServer) error {
 	if err != nil {
 		return err
 	}
-	if err := s.check(first.Greeting); err != nil {
+	t, err := s.check(stream.Context(), first.Greeting)
+	if err != nil {
 		return err
 	}
 	if _, known := wire.Lane_name[int32(first.Lane)]; !known {
@@ -89,7 +88,7 @@ func (s *Service) Carry(stream wire.Peer_CarryServer) error {
 	}
 	in := &inbound{end: make(chan error, 1)}
 	s.supersede(streamKey{first.Greeting.From, first.Lane}, in)
-	s.receiver.Greeted(first.Greeting.From)
+	t.redial(first.Greeting.From)
 	// Only returning ends a stream, so a blocked Recv needs a goroutine other than this one.
 	go func() { in.close(s.receive(first.Greeting.From, stream, in)) }()
 	return <-in.end
@@ -118,7 +117,7 @@ func (in *inbound) close(err error) {
 
 func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound) error {
 	var confirmed time.Time
-	receipt := &wire.Receipt{Moves: s.receiver.Addresses().Moves()}
+	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves()}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
 			confirmed = time.Now()
@@ -140,15 +139,28 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 }
 
 // Join implements wire.PeerServer.
-func (s *Service) Join(_ context.Context, request *wire.JoinRequest) (*wire.JoinResponse, error) {
-	genesis := s.receiver.Genesis()
-	if genesis == nil {
+func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.JoinResponse, error) {
+	t := s.receiver.Transport()
+	if t == nil {
 		return nil, errNoCluster
 	}
-	for _, m := range genesis.Members {
-		if m.Name == request.Name && m.Id != s.receiver.ID() {
-			return &wire.JoinResponse{Genesis: genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: s.receiver.Addresses().Moves()}, nil
+	for _, m := range t.cfg.Genesis.Members {
+		if m.Name != request.Name || m.Id == t.cfg.ID {
+			continue
 		}
+		if address := t.cfg.Addresses.Address(m.Id); t.processAt(ctx, address, m.Id) != 0 {
+			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
+		}
+		return &wire.JoinResponse{Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: t.cfg.Addresses.Moves()}, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; give --name the name of the member that this node replaces", request.Name)
+}
+
+// Identify implements wire.PeerServer.
+func (s *Service) Identify(context.Context, *wire.IdentifyRequest) (*wire.Process, error) {
+	t := s.receiver.Transport()
+	if t == nil {
+		return nil, errNoCluster
+	}
+	return &wire.Process{ClusterId: t.cfg.Genesis.ClusterId, Member: t.cfg.ID, Id: t.process}, nil
 }

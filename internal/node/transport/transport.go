@@ -6,6 +6,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 
@@ -38,7 +39,12 @@ type Config struct {
 
 // Transport is the sending side of one member. Its methods are safe for concurrent use.
 type Transport struct {
-	peers  map[uint64]*peer
+	cfg Config
+	// process tells this process from any other that runs, or ran, as the same member.
+	process uint64
+	peers   map[uint64]*peer
+	// ctx ends at Close.
+	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 }
@@ -49,18 +55,19 @@ type peer struct {
 	dial          func() (*grpc.ClientConn, error)
 	replica, door *link
 	calls         sharedConn
+	admission     admission
 }
 
 // New starts connecting to every other member.
 func New(cfg Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Transport{peers: map[uint64]*peer{}, cancel: cancel}
+	t := &Transport{cfg: cfg, process: rand.Uint64() | 1, peers: map[uint64]*peer{}, ctx: ctx, cancel: cancel}
 	for _, m := range cfg.Genesis.Members {
 		if m.Id == cfg.ID {
 			continue
 		}
 		p := &peer{
-			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID)},
+			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process},
 			addresses: cfg.Addresses,
 			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		}
@@ -129,8 +136,8 @@ func (t *Transport) Report(to uint64, r *wire.Report) {
 	}
 }
 
-// Redial cuts short the wait before the next attempt to reach a member that has shown itself alive.
-func (t *Transport) Redial(member uint64) {
+// redial cuts short the wait before the next attempt to reach a member that has shown itself alive.
+func (t *Transport) redial(member uint64) {
 	if p := t.peers[member]; p != nil {
 		signal(p.replica.redial)
 		signal(p.door.redial)

@@ -28,16 +28,16 @@ const cluster = 7
 type far struct {
 	genesis  *tampv1.Genesis
 	address  string
-	book     *AddressBook
+	peers    *Transport
 	ids      chan uint64
 	snapshot []byte
 }
 
-func (f *far) Genesis() *tampv1.Genesis { return f.genesis }
-func (f *far) ID() uint64               { return 2 }
-func (f *far) Addresses() *AddressBook  { return f.book }
-func (f *far) Greeted(uint64)           {}
-func (f *far) Founded(uint64) bool      { return true }
+func (f *far) Transport() *Transport { return f.peers }
+func (f *far) Founded(uint64) bool   { return true }
+
+// expect spares member 1's process the call back, since it listens nowhere. Package node tests that.
+func (f *far) expect(process uint64) { f.peers.peers[1].admission.admitted.Store(process) }
 
 func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	for _, forward := range parcel.Forwards {
@@ -65,9 +65,13 @@ func startFar(t testing.TB) *far {
 		address: listener.Addr().String(), ids: make(chan uint64, 1<<16),
 		snapshot: bytes.Repeat([]byte("state"), maxChunkBytes),
 		// The address is wrong on purpose: every test reaches it through the override.
-		genesis: &tampv1.Genesis{ClusterId: cluster, Members: []*tampv1.Member{{Id: 1, Name: "near"}, {Id: 2, Name: "far", Address: "127.0.0.1:0"}}},
+		genesis: &tampv1.Genesis{ClusterId: cluster, Members: []*tampv1.Member{{Id: 1, Name: "near", Address: "127.0.0.1:0"}, {Id: 2, Name: "far", Address: "127.0.0.1:0"}}},
 	}
-	f.book = NewAddressBook(&wire.Identity{Genesis: f.genesis, Id: 2}, nil, func() {})
+	f.peers = New(Config{
+		Genesis: f.genesis, ID: 2, Logger: slog.New(slog.DiscardHandler),
+		Addresses: NewAddressBook(&wire.Identity{Genesis: f.genesis, Id: 2}, nil, func() {}),
+	})
+	t.Cleanup(f.peers.Close)
 	server := grpc.NewServer(ServerOptions()...)
 	wire.RegisterPeerServer(server, NewService(f))
 	go func() { _ = server.Serve(listener) }()
@@ -81,6 +85,7 @@ func (f *far) connect(t testing.TB, options ...grpc.DialOption) *Transport {
 		Addresses: NewAddressBook(&wire.Identity{Genesis: f.genesis, Id: 1}, map[string]string{"far": f.address}, func() {}),
 	})
 	t.Cleanup(near.Close)
+	f.expect(near.process)
 	return near
 }
 
@@ -201,7 +206,8 @@ func TestStrangersAreRefused(t *testing.T) {
 
 func TestNewStreamEndsTheMembersEarlierOne(t *testing.T) {
 	f := startFar(t)
-	greeting := &wire.Greeting{ClusterId: cluster, From: 1, To: 2}
+	greeting := &wire.Greeting{ClusterId: cluster, From: 1, To: 2, Process: 5}
+	f.expect(5)
 	earlier, earlierErr := f.greet(t, greeting)
 	later, laterErr := f.greet(t, greeting)
 	if err := errors.Join(earlierErr, laterErr); err != nil {

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// logText collects what a node logs.
+type logText struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *logText) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *logText) has(words string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Contains(l.text.String(), words)
+}
+
+// twin prepares a node with another's name and an empty folder, at an address of its own.
+func (c *testCluster) twin(of *testNode) (*testNode, *logText) {
+	log := &logText{}
+	n := &testNode{cfg: of.cfg, member: &tampv1.Member{Id: of.member.Id, Name: of.member.Name, Address: "twin-" + of.member.Address}}
+	n.cfg.DataDir, n.cfg.Logger = filepath.Join(c.t.TempDir(), "data"), slog.New(slog.NewTextHandler(log, nil))
+	c.reboot(n)
+	c.t.Cleanup(func() { c.crash(n) })
+	return n, log
+}
+
+func TestAReplacementWithTheWrongNameEvictsNobody(t *testing.T) {
+	c := threeNodes(t)
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	c.crash(c.nodes[2])
+	twin, log := c.twin(c.nodes[1])
+	twin.cfg.Advertise = twin.member.Address
+	c.start(twin)
+	c.eventually("the newcomer is told why", func() bool { return log.has("member n2 is running at") })
+	if twin.Genesis() != nil {
+		t.Error("the newcomer became a member")
+	}
+	c.write(c.nodes[1], 5)
+}
+
+func TestACopyOfAFolderDoesNotDisturbItsOriginal(t *testing.T) {
+	for _, advertise := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			c := threeNodes(t)
+			c.needMarkers()
+			c.write(c.nodes[0], 5)
+			c.check(c.nodes...)
+			original := c.nodes[1]
+			twin, log := c.twin(original)
+			c.crash(original, c.nodes[2])
+			must(t, os.CopyFS(twin.cfg.DataDir, os.DirFS(original.cfg.DataDir)))
+			c.start(original)
+			if advertise {
+				twin.cfg.Advertise = twin.member.Address
+			}
+			c.start(twin)
+			c.eventually("the copy is told why", func() bool { return log.has("member n2 is already running at") })
+			// Had n1 heard the copy, the original would have to recover, and would wait for n3.
+			c.write(original, 5)
+		})
+	}
+}
+
+func TestAMemberThatWasReplacedByMistakeTakesItsPlaceBack(t *testing.T) {
+	c := threeNodes(t)
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	original := c.nodes[1]
+	c.crash(original)
+	twin, _ := c.twin(original)
+	twin.cfg.Advertise = twin.member.Address
+	c.start(twin)
+	c.check(twin)
+	c.crash(twin)
+	original.cfg.Advertise = original.member.Address
+	c.start(original)
+	c.write(original, 5)
+	c.check(original)
+}

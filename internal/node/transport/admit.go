@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A copy of a data folder, or a replacement that was given the wrong name, greets its peers exactly as the
+// real member does. Admitting it would make them refuse the real one. So a member calls each new process
+// back, and admits it only if it is the one that listens at the member's address. A process at another
+// address is admitted only if it has announced that address, and the member no longer answers at the old one.
+
+const (
+	identifyTimeout = 2 * time.Second
+	// A refused process redials several times a second. It is called back only this often.
+	refusalMemory = time.Second
+)
+
+// admission is what a member has found out about the processes that call in one peer's name.
+type admission struct {
+	// admitted is the latest process that passed.
+	admitted atomic.Uint64
+
+	// mu is held during a call back, so that a process's connections share one.
+	mu        sync.Mutex
+	refused   uint64
+	refusedAt time.Time
+	refusal   error
+}
+
+// admit refuses a caller that is not the member's own process. It learns the move of one that is.
+func (t *Transport) admit(ctx context.Context, g *wire.Greeting) error {
+	if known := t.cfg.Addresses.move(g.From); g.Move.GetNumber() < known.GetNumber() {
+		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced. "+
+			"If that was a mistake, stop the node there, and restart this one with its own address in --advertise", t.name(g.From), known.Address)
+	}
+	a := &t.peers[g.From].admission
+	if g.Process != 0 && a.admitted.Load() == g.Process {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	case g.Process != 0 && a.admitted.Load() == g.Process:
+		return nil
+	case a.refused == g.Process && time.Since(a.refusedAt) < refusalMemory:
+		return a.refusal
+	}
+	err := t.callBack(g)
+	if status.Code(err) == codes.PermissionDenied {
+		if a.refused != g.Process {
+			t.cfg.Logger.Warn("refused a second process that runs as a member; it has a copy of the member's data folder, or the wrong --name", "member", t.name(g.From))
+		}
+		a.refused, a.refusedAt, a.refusal = g.Process, time.Now(), err
+	}
+	if err != nil {
+		return err
+	}
+	if g.Move.GetMember() == g.From {
+		t.cfg.Addresses.learn(g.Move)
+	}
+	a.admitted.Store(g.Process)
+	return nil
+}
+
+// callBack outlasts the caller's patience if need be. Its result then serves the caller's next attempt.
+func (t *Transport) callBack(g *wire.Greeting) error {
+	address := t.cfg.Addresses.Address(g.From)
+	found := t.processAt(t.ctx, address, g.From)
+	if found == 0 && g.Move.GetNumber() > t.cfg.Addresses.move(g.From).GetNumber() {
+		address = g.Move.Address
+		found = t.processAt(t.ctx, address, g.From)
+	}
+	switch found {
+	case 0:
+		return status.Errorf(codes.Unavailable, "that node cannot call this one back at %s; if this one has moved, restart it with --advertise", address)
+	case g.Process:
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "member %s is already running at %s, so this node has a copy of its data folder or the wrong --name; stop this node",
+		t.name(g.From), address)
+}
+
+// processAt returns the process that runs as a member at an address, or 0 if none answers so.
+func (t *Transport) processAt(ctx context.Context, address string, member uint64) uint64 {
+	p, err := identify(ctx, address, t.cfg.DialOptions)
+	if err != nil || p.ClusterId != t.cfg.Genesis.ClusterId || p.Member != member {
+		return 0
+	}
+	return p.Id
+}
+
+func identify(ctx context.Context, address string, options []grpc.DialOption) (*wire.Process, error) {
+	conn, err := dial(address, options)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	return wire.NewPeerClient(conn).Identify(ctx, &wire.IdentifyRequest{})
+}
+
+func (t *Transport) name(member uint64) string { return t.cfg.Genesis.Members[member-1].Name }
