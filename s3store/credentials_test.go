@@ -21,6 +21,7 @@ func clearKeys(t *testing.T) string {
 			t.Setenv(name, "")
 		}
 	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	dir := t.TempDir()
 	t.Setenv("AWS_CONFIG_FILE", filepath.Join(dir, "config"))
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", filepath.Join(dir, "credentials"))
@@ -77,9 +78,12 @@ func TestKeysComeFromTheEnvironmentAndThenTheSharedFile(t *testing.T) {
 
 func TestNoServiceIsAskedForKeysUnlessOneIsNamed(t *testing.T) {
 	clearKeys(t)
-	if roleSource() != nil {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "")
+	if namesInstanceMetadata() {
 		t.Fatal("a service would be asked")
 	}
+	// This is a second guard, so that no change to the code can make the test dial the link-local address.
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	_, err := signers(t, 1)
 	wantOutage(t, err, "set AWS_ACCESS_KEY_ID")
 }
@@ -89,6 +93,7 @@ func TestInstanceMetadataGivesKeysAndRenewsThem(t *testing.T) {
 	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.Method == http.MethodPut && r.URL.Path == "/latest/api/token":
+			w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "300")
 			fmt.Fprint(w, "session")
 		case r.Header.Get("X-Aws-Ec2-Metadata-Token") != "session":
 			w.WriteHeader(http.StatusUnauthorized)
@@ -104,6 +109,7 @@ func TestInstanceMetadataGivesKeysAndRenewsThem(t *testing.T) {
 	defer mock.Close()
 	clearKeys(t)
 	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", mock.URL)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "")
 	wantSigners(t, "role1+t role2+t role2+t")
 
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
@@ -111,5 +117,92 @@ func TestInstanceMetadataGivesKeysAndRenewsThem(t *testing.T) {
 	wantOutage(t, err, "no AWS credentials")
 	if issued.Load() != 2 {
 		t.Error("the service was asked although it is disabled")
+	}
+}
+
+func writeFile(t *testing.T, path, text string) {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoErrorQuotesASecret(t *testing.T) {
+	const secret = "0123456789abcdef0123456789abcdef"
+	for name, profile := range map[string]string{
+		"a line lacks its sign":    "aws_access_key_id = a\naws_secret_access_key " + secret,
+		"a line is indented":       "aws_access_key_id = a\n  " + secret + "\naws_secret_access_key = s",
+		"a key is alone":           "aws_secret_access_key = " + secret,
+		"a heading is not closed":  "[other " + secret,
+		"a program prints no JSON": "credential_process = echo SecretAccessKey " + secret,
+		"a program fails":          "credential_process = false " + secret,
+		"a source is absent":       "role_arn = r\nsource_profile = " + secret,
+	} {
+		writeFile(t, clearKeys(t), "[default]\n"+profile+"\n")
+		if _, err := signers(t, 1); err == nil || strings.Contains(err.Error(), secret) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprintf(w, "<Error><Code>Echo</Code><Message>%s</Message></Error>", r.Header)
+	})
+	s.keys = fixedKeys{AccessKeyID: secret, SecretAccessKey: "swapped", SessionToken: "token-" + secret}
+	if _, err := s.List(t.Context(), "", ""); err == nil || strings.Contains(err.Error(), secret) || strings.Contains(err.Error(), "token-") {
+		t.Errorf("a server that repeats headers: %v", err)
+	}
+}
+
+func TestACredentialProcessRunsOnce(t *testing.T) {
+	path := clearKeys(t)
+	writeFile(t, path+".sh", "echo >> "+path+`.runs; echo '{"Version":1,"AccessKeyId":"process","SecretAccessKey":"s"}'`)
+	writeFile(t, path, "[default]\ncredential_process = sh "+path+".sh\n")
+	wantSigners(t, "process process process")
+	if runs, _ := os.ReadFile(path + ".runs"); len(runs) != 1 {
+		t.Errorf("it ran %d times", len(runs))
+	}
+}
+
+func TestAProfileAssumesARole(t *testing.T) {
+	sts := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("RoleArn") != "arn:aws:iam::1:role/x" || !strings.Contains(r.Header.Get("Authorization"), "Credential=base/") {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		fmt.Fprintf(w, `<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>role</AccessKeyId><SecretAccessKey>s</SecretAccessKey>
+			<SessionToken>+t</SessionToken><Expiration>%s</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>`,
+			time.Now().Add(time.Hour).UTC().Format(time.RFC3339))
+	}))
+	defer sts.Close()
+	writeFile(t, clearKeys(t), "[base]\naws_access_key_id=base\naws_secret_access_key=s\n")
+	writeFile(t, os.Getenv("AWS_CONFIG_FILE"), "[profile prod]\nrole_arn=arn:aws:iam::1:role/x\nsource_profile=base\n")
+	t.Setenv("AWS_PROFILE", "prod")
+	t.Setenv("AWS_ENDPOINT_URL_STS", sts.URL)
+	wantSigners(t, "role+t role+t")
+}
+
+func TestValidKeysOutlastTheirSourceAndRotatedOnesReplaceThem(t *testing.T) {
+	path, source := clearKeys(t), &ambientKeys{}
+	writeFile(t, path, "[default]\naws_access_key_id=old\naws_secret_access_key=s\n")
+	old, err := source.get(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	age := func() { source.cached.Store(&cachedKeys{Credentials: old}) }
+
+	// A tool that rotates the keys has emptied the file, and not yet written it.
+	writeFile(t, path, "")
+	age()
+	if _, err := source.await(t.Context()); err == nil {
+		t.Fatal("an empty file gave keys")
+	}
+	if keys, err := source.get(t.Context()); err != nil || keys.AccessKeyID != "old" {
+		t.Fatalf("got %q, %v", keys.AccessKeyID, err)
+	}
+
+	writeFile(t, path, "[default]\naws_access_key_id=new\naws_secret_access_key=s\n")
+	age()
+	if !source.replace(t.Context(), old) {
+		t.Error("refused keys were not read again")
 	}
 }

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"slices"
-	"strings"
-
-	"github.com/minio/minio-go/v7"
+	"net/http"
+	"net/url"
+	"strconv"
 )
 
 // PageSize is the most objects that one request lists or deletes.
@@ -16,45 +14,91 @@ const PageSize = 1000
 
 // Entry is one object of a listing.
 type Entry struct {
-	Path  string
-	Bytes int64
+	Path  string `xml:"Key"`
+	Bytes int64  `xml:"Size"`
 }
 
 // Stat returns an object's size.
 func (s *Store) Stat(ctx context.Context, path string) (size int64, err error) {
-	err = s.do(ctx, "checking", path, 0, func(ctx context.Context) error {
-		info, err := s.core.StatObject(ctx, s.bucket, path, minio.StatObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			return fs.ErrNotExist
+	_, size, err = s.head(ctx, path, nil)
+	return size, err
+}
+
+func (s *Store) head(ctx context.Context, path string, asked http.Header) (header http.Header, size int64, err error) {
+	if err := checkPath(path); err != nil {
+		return nil, 0, err
+	}
+	err = s.do(ctx, call{verb: "checking", path: path}, func(ctx context.Context) error {
+		err := s.send(ctx, request{method: http.MethodHead, path: path, header: asked}, func(answer *http.Response) error {
+			if header, size = answer.Header, answer.ContentLength; size < 0 {
+				return errors.New("the answer gives no size")
+			}
+			return nil
+		})
+		// The answer to a HEAD has no error document, so its status must stand for the code.
+		switch refusal := refusalIn(err); refusal.status {
+		case http.StatusNotFound:
+			return errAbsent
+		case http.StatusServiceUnavailable:
+			refusal.Code, refusal.Message = "SlowDown", "the server answered 503"
 		}
-		size = info.Size
 		return err
 	})
-	return size, err
+	return header, size, err
 }
 
 // List returns, in order, up to PageSize objects under prefix whose paths sort after the given one.
 // A page of fewer is the last.
-func (s *Store) List(ctx context.Context, prefix, after string) (page []Entry, err error) {
-	owners := false
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: PageSize, FetchOwner: &owners}
-	err = s.do(ctx, "listing", prefix, 0, func(ctx context.Context) error {
-		page = page[:0]
-		for object := range s.core.ListObjectsIter(ctx, s.bucket, options) {
-			if object.Err != nil {
-				return object.Err
-			}
-			if page = append(page, Entry{Path: object.Key, Bytes: object.Size}); len(page) == PageSize {
-				return nil
-			}
-		}
-		// minio ends a cancelled listing as it ends a whole one.
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
+func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error) {
+	type listing struct {
+		// It is a pointer so that some other document cannot pass for an empty listing.
+		IsTruncated           *bool
+		NextContinuationToken string
+		EncodingType          string
+		Contents              []Entry
 	}
-	return page, nil
+	// XML cannot carry every key, so the server is asked to escape them.
+	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
+	if after != "" {
+		query.Set("start-after", after)
+	}
+	// A server may send short or empty answers for minutes, as S3 does while it passes over delete markers.
+	// Each has a time limit and retries of its own.
+	var entries []Entry
+	for {
+		query.Set("max-keys", strconv.Itoa(PageSize-len(entries)))
+		page, err := getDocument[listing](ctx, s, call{verb: "listing", path: prefix}, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Contents {
+			if page.EncodingType == "url" {
+				if entry.Path, err = url.QueryUnescape(entry.Path); err != nil {
+					return nil, fmt.Errorf("listing %s in %s: %w", prefix, s.name, err)
+				}
+			}
+			entries = append(entries, entry)
+		}
+		switch next := page.NextContinuationToken; {
+		case len(entries) >= PageSize:
+			return entries[:PageSize], nil
+		case page.IsTruncated != nil && !*page.IsTruncated:
+			return entries, nil
+		case next == "" || next == query.Get("continuation-token"):
+			return nil, fmt.Errorf("listing %s in %s: the answer says neither that it is the last nor how to go on", prefix, s.name)
+		default:
+			query.Set("continuation-token", next)
+		}
+	}
+}
+
+// getDocument asks a question of the bucket, and decodes the answer.
+func getDocument[T any](ctx context.Context, s *Store, c call, query url.Values) (document *T, err error) {
+	err = s.do(ctx, c, func(ctx context.Context) error {
+		document = new(T)
+		return s.send(ctx, request{method: http.MethodGet, query: query}, func(answer *http.Response) error { return readDocument(answer, document) })
+	})
+	return document, err
 }
 
 // Walk visits every object under prefix, in order.
@@ -69,101 +113,4 @@ func (s *Store) Walk(ctx context.Context, prefix string, visit func(Entry)) erro
 			return err
 		}
 	}
-}
-
-// Delete removes objects, and returns the cause for each path that may still exist. Removing an
-// absent object succeeds.
-func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]error) {
-	failed = map[string]error{}
-	var down error
-	for batch := range slices.Chunk(paths, PageSize) {
-		// A path is pending until the server has answered for it, with success or a lasting failure.
-		pending := make(map[string]struct{}, len(batch))
-		for _, path := range batch {
-			pending[path] = struct{}{}
-		}
-		size := len(pending)
-		err := down
-		if down == nil {
-			err = s.do(ctx, "deleting", batch[0], 0, func(ctx context.Context) error { return s.deleteOnce(ctx, pending, failed) })
-		}
-		for path := range pending {
-			failed[path] = err
-		}
-		if len(pending) == size {
-			down = err
-		}
-	}
-	return failed
-}
-
-func (s *Store) deleteOnce(ctx context.Context, pending map[string]struct{}, failed map[string]error) error {
-	objects := make([]minio.ObjectInfo, 0, len(pending))
-	for path := range pending {
-		objects = append(objects, minio.ObjectInfo{Key: path})
-	}
-	results, err := s.core.RemoveObjectsWithIter(ctx, s.bucket, slices.Values(objects), minio.RemoveObjectsOptions{})
-	if err != nil {
-		return err
-	}
-	err = errors.New("the server's answer left the object out")
-	for result := range results {
-		answer := minio.ToErrorResponse(result.Err)
-		ownAnswer := answer.Code != "" && answer.StatusCode == 0
-		switch {
-		case result.Err == nil, ownAnswer && answer.Code == minio.NoSuchKey:
-		case ownAnswer && !passing(result.Err):
-			failed[result.ObjectName] = fmt.Errorf("deleting %s: %s: %w", result.ObjectName, answer.Code, result.Err)
-		default:
-			err = result.Err
-			continue
-		}
-		delete(pending, result.ObjectName)
-	}
-	if len(pending) == 0 {
-		return nil
-	}
-	return err
-}
-
-// Multipart is an upload in parts that was begun, and neither completed nor aborted.
-type Multipart struct {
-	Path string
-	ID   string
-}
-
-// ListMultiparts returns the unfinished uploads under prefix.
-func (s *Store) ListMultiparts(ctx context.Context, prefix string) ([]Multipart, error) {
-	var uploads []Multipart
-	var page minio.ListMultipartUploadsResult
-	for {
-		path, id := page.NextKeyMarker, page.NextUploadIDMarker
-		err := s.do(ctx, "listing uploads under", prefix, 0, func(ctx context.Context) (err error) {
-			// MinIO takes a prefix for a whole name, so the prefix is applied here.
-			page, err = s.core.ListMultipartUploads(ctx, s.bucket, "", path, id, "", PageSize)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, upload := range page.Uploads {
-			if strings.HasPrefix(upload.Key, prefix) {
-				uploads = append(uploads, Multipart{Path: upload.Key, ID: upload.UploadID})
-			}
-		}
-		if !page.IsTruncated || page.NextKeyMarker == path && page.NextUploadIDMarker == id {
-			return uploads, nil
-		}
-	}
-}
-
-// AbortMultipart discards an upload's parts. Aborting one that has ended succeeds.
-func (s *Store) AbortMultipart(ctx context.Context, upload Multipart) error {
-	return s.do(ctx, "aborting the upload of", upload.Path, 0, func(ctx context.Context) error {
-		err := s.core.AbortMultipartUpload(ctx, s.bucket, upload.Path, upload.ID)
-		if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
-			return nil
-		}
-		return err
-	})
 }

@@ -5,20 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"strings"
-
-	"github.com/minio/minio-go/v7"
 )
 
 // A range is read in requests of up to chunkBytes, so that each has a time limit and can be repeated.
 const chunkBytes = 8 << 20
 
+const noSuchKey = "NoSuchKey"
+
 // Get implements worker.Store. Errors come from Read, which sends the requests.
 func (s *Store) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	if offset < 0 || length < 0 {
 		return nil, fmt.Errorf("reading %s: there is no range of %d bytes at offset %d", path, length, offset)
+	}
+	if err := checkPath(path); err != nil {
+		return nil, err
 	}
 	return &rangeReader{store: s, ctx: ctx, path: path, offset: offset, left: length}, nil
 }
@@ -60,7 +62,7 @@ func (r *rangeReader) fetch(p []byte) (n int, err error) {
 	if r.left == 0 {
 		return 0, io.EOF
 	}
-	err = r.store.do(r.ctx, "reading", r.path, len(p), func(ctx context.Context) (err error) {
+	err = r.store.do(r.ctx, call{verb: "reading", path: r.path, bytes: len(p)}, func(ctx context.Context) (err error) {
 		n, err = r.store.getOnce(ctx, r.path, r.offset, p)
 		return err
 	})
@@ -79,26 +81,24 @@ func (r *rangeReader) fetch(p []byte) (n int, err error) {
 }
 
 // getOnce returns fewer bytes than p holds only if the server says that the object ends there.
-func (s *Store) getOnce(ctx context.Context, path string, offset int64, p []byte) (int, error) {
-	var options minio.GetObjectOptions
-	options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1))
-	body, info, header, err := s.core.GetObject(ctx, s.bucket, path, options)
-	switch answer := minio.ToErrorResponse(err); {
-	// minio also gives this code to a 404 without S3's error document, which a proxy may send.
-	case answer.Code == minio.NoSuchKey && answer.XMLName.Local != "":
-		return 0, fs.ErrNotExist
-	case answer.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+func (s *Store) getOnce(ctx context.Context, path string, offset int64, p []byte) (n int, err error) {
+	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1)}}
+	err = s.send(ctx, request{method: http.MethodGet, path: path, header: header}, func(answer *http.Response) (err error) {
+		// A server may answer a range from the start with the whole object.
+		if offset > 0 && !strings.HasPrefix(answer.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+			return errors.New("the server did not answer with the range that was asked for")
+		}
+		if size := answer.ContentLength; size >= 0 && size < int64(len(p)) {
+			p = p[:size]
+		}
+		n, err = io.ReadFull(answer.Body, p)
+		return err
+	})
+	switch refusal := refusalIn(err); {
+	case refusal.Code == noSuchKey:
+		return 0, errAbsent
+	case refusal.status == http.StatusRequestedRangeNotSatisfiable:
 		return 0, nil
-	case err != nil:
-		return 0, err
 	}
-	defer body.Close()
-	// A server may answer a range from the start with the whole object.
-	if offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-		return 0, errors.New("the server did not answer with the range that was asked for")
-	}
-	if info.Size >= 0 && info.Size < int64(len(p)) {
-		p = p[:info.Size]
-	}
-	return io.ReadFull(body, p)
+	return n, err
 }

@@ -1,156 +1,134 @@
 // Package s3store keeps Tamp's files in a bucket of any S3 server.
 //
-// Every call retries what may pass, such as throttling, and gives up on a request that hangs. Its
-// error matches fs.ErrNotExist only if the server said that the object is not there. Any other
-// means that the store did not serve, refused credentials included.
+// It speaks the few S3 calls that Tamp needs, with the AWS SDK's signer and sources of keys. Its callers rely on these rules:
+//
+//   - A write that returns nil is whole in the store. Every body carries a checksum, and an upload in parts is looked up after it is completed.
+//   - An error matches [io/fs.ErrNotExist] only if the server said that the object is not there, and [io/fs.ErrPermission] only if
+//     it knew the keys and refused that object. Any other error means that the store did not serve.
+//   - A call retries what may pass, waits out throttling, and gives up on a request that hangs.
+//   - No error quotes a key or a token, since errors reach logs, the replicated log and every reader of a cluster's status.
 package s3store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
-	"github.com/quarrystone/tamp/internal/socket"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Store is one bucket. It is safe for concurrent use.
 type Store struct {
-	core      *minio.Core
-	bucket    string
+	// name is how errors describe the store.
+	name           string
+	bucket, region string
+	// An object's URL is the scheme, the host, the base and its path.
+	scheme, host, base string
+	// encryption holds the headers that ask the server to encrypt a new object.
+	encryption http.Header
+
 	transport *http.Transport
-	keys      *credentials.Credentials
+	signer    *v4.Signer
+	keys      keySource
+	// S3 limits the rates of reads and of writes separately.
+	reads, writes pacer
+
+	// These are learned from the server's answers.
+	checksums     atomic.Int32
+	noBatchDelete atomic.Bool
+	clockOffset   atomic.Int64
+
 	// timeout is for one request with a small body.
 	timeout time.Duration
 	// firstPause doubles with each retry.
 	firstPause time.Duration
+	// patience is how long a call waits out throttling.
+	patience time.Duration
 }
-
-const (
-	maxTries = 8
-	// A request with a body gets more time, enough to send it at this rate.
-	minBytesPerSecond = 256 << 10
-)
 
 // An Option changes how Open connects.
 type Option func(*Store)
 
 // WithKeys signs with these keys, in place of those of the environment and the shared files.
 func WithKeys(accessKey, secretKey string) Option {
-	return func(s *Store) { s.keys = credentials.NewStaticV4(accessKey, secretKey, "") }
+	return func(s *Store) { s.keys = fixedKeys{AccessKeyID: accessKey, SecretAccessKey: secretKey} }
 }
 
 // Open returns the store that a cluster's settings name. It sends no request.
 func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 	endpoint, err := url.Parse(config.GetEndpoint())
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" ||
-		endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" || endpoint.RawQuery != "" {
 		return nil, errors.New("the store's endpoint must be http://HOST[:PORT] or https://HOST[:PORT], with no path and no keys")
 	}
 	if err := s3utils.CheckValidBucketName(config.GetBucket()); err != nil {
 		return nil, fmt.Errorf("the store's bucket cannot be %q: %w", config.GetBucket(), err)
 	}
 	s := &Store{
+		name:   fmt.Sprintf("bucket %s at %s://%s", config.GetBucket(), endpoint.Scheme, endpoint.Host),
 		bucket: config.GetBucket(),
+		region: cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		scheme: endpoint.Scheme, host: endpoint.Host, base: "/" + config.GetBucket(),
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         dial,
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 10 * time.Second,
 			MaxIdleConnsPerHost: 1024,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
 		},
-		keys:       credentials.New(&ambientKeys{}),
+		// S3 signs a path as it is sent, where other AWS services escape it a second time.
+		signer:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		timeout:    30 * time.Second,
 		firstPause: 40 * time.Millisecond,
+		patience:   2 * time.Minute,
 	}
+	if s3utils.IsVirtualHostSupported(*endpoint, s.bucket) {
+		s.host, s.base = s.bucket+"."+s.host, ""
+	}
+	if s.encryption, err = encryptionHeaders(config); err != nil {
+		return nil, err
+	}
+	s.keys = &ambientKeys{region: s.region}
 	for _, option := range options {
 		option(s)
 	}
-	s.core, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      s.keys,
-		Secure:     endpoint.Scheme == "https",
-		Region:     cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
-		Transport:  s.transport,
-		MaxRetries: 1, // minio's retries would not cover reading a response's body.
-	})
-	if err != nil {
-		return nil, fmt.Errorf("opening the store at %s: %w", endpoint, err)
-	}
-	// For AWS, minio would otherwise go to a dual-stack host, past the private DNS or the firewall rule of the one that was given.
-	s.core.SetS3EnableDualstack(strings.Contains(endpoint.Hostname(), ".dualstack."))
 	return s, nil
 }
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, address)
-	return socket.Direct(conn), err
+func encryptionHeaders(config *tampv1.Store) (http.Header, error) {
+	const kindHeader = "X-Amz-Server-Side-Encryption"
+	switch kind, key := config.GetEncryption(), config.GetEncryptionKey(); kind {
+	case "", "none":
+		return nil, nil
+	case "AES256":
+		return http.Header{kindHeader: {kind}}, nil
+	case "aws:kms", "aws:kms:dsse":
+		if key == "" || key == "none" {
+			return http.Header{kindHeader: {kind}}, nil
+		}
+		if !printable(key) {
+			return nil, errors.New("the store's encryption key must be the id, alias or ARN of a KMS key")
+		}
+		return http.Header{kindHeader: {kind}, kindHeader + "-Aws-Kms-Key-Id": {key}}, nil
+	default:
+		return nil, fmt.Errorf("the store's encryption cannot be %q: give AES256, aws:kms, aws:kms:dsse or none", kind)
+	}
+}
+
+// printable reports whether text is ASCII with no space or control character, and so safe in a header.
+func printable(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' })
 }
 
 // Close ends idle connections. The store can still be used.
 func (s *Store) Close() { s.transport.CloseIdleConnections() }
-
-// do tries a request until it works, fails for good or has had its tries. The cause of a
-// failure is kept as text, so that it cannot pass for a missing object or for the end of one.
-func (s *Store) do(ctx context.Context, verb, path string, bodyBytes int, request func(context.Context) error) error {
-	timeout := s.timeout + time.Duration(bodyBytes/minBytesPerSecond)*time.Second
-	hung := 0
-	for try := 1; ; try++ {
-		tryCtx, cancel := context.WithTimeout(ctx, timeout)
-		err := request(tryCtx)
-		if err != nil && tryCtx.Err() != nil {
-			hung++
-			err = fmt.Errorf("no whole answer in %v", timeout)
-		}
-		cancel()
-		switch {
-		case err == nil:
-			return nil
-		case ctx.Err() != nil:
-			return fmt.Errorf("%s %s: %w", verb, path, ctx.Err())
-		case err == fs.ErrNotExist: //nolint:errorlint // One that is wrapped is a local file's, such as a token's.
-			return fmt.Errorf("%s %s: %w", verb, path, err)
-		case try == maxTries || hung == 2 || !passing(err):
-			if answer, ok := errors.AsType[minio.ErrorResponse](err); ok {
-				err = fmt.Errorf("%w (%s)", err, answer.Code)
-			}
-			return fmt.Errorf("%s %s in bucket %s at %s: %s", verb, path, s.bucket, s.core.EndpointURL(), err.Error())
-		}
-		pause := s.firstPause << (try - 1)
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// passing reports whether the same request might work a moment later.
-func passing(err error) bool {
-	answer, _ := errors.AsType[minio.ErrorResponse](err)
-	switch answer.Code {
-	case "":
-		return !errors.Is(err, errNoKeys)
-	case "SlowDown", "InternalError", "ServiceUnavailable", "RequestTimeout", "OperationAborted", "IncompleteBody", "BadDigest":
-		return true
-	case "ExistingObjectIsDirectory":
-		// Stock versitygw says this to a PUT whose folder a DELETE has just removed.
-		return true
-	case minio.AccessDenied:
-		// MinIO says this in the same race.
-		return errors.Is(err, errWrite)
-	}
-	return answer.StatusCode == http.StatusTooManyRequests || answer.StatusCode == http.StatusRequestTimeout ||
-		answer.StatusCode >= http.StatusInternalServerError && answer.StatusCode != http.StatusNotImplemented
-}

@@ -19,22 +19,25 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Signing a URL sends no request.
+// Signing sends no request.
 func TestAnAWSEndpointIsUsedAsGiven(t *testing.T) {
-	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com"} {
+	for host, region := range map[string]string{
+		"s3.eu-west-1.amazonaws.com": "eu-west-1", "s3.dualstack.eu-west-1.amazonaws.com": "eu-west-1", "s3.zz-future-1.amazonaws.com": "zz-future-1",
+	} {
 		s, err := Open(&tampv1.Store{Endpoint: "https://" + host, Bucket: "tamp"}, WithKeys("access", "secret"))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if signed, err := s.core.PresignedGetObject(t.Context(), "tamp", "a", time.Minute, nil); err != nil || signed.Host != "tamp."+host {
-			t.Errorf("%s is reached as %v (%v)", host, signed, err)
+		signed, err := s.sign(t.Context(), request{method: http.MethodGet, path: "a"}, aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"})
+		if err != nil || signed.URL.String() != "https://tamp."+host+"/a" || !strings.Contains(signed.Header.Get("Authorization"), "/"+region+"/s3/") {
+			t.Errorf("%s is reached as %v, with %s (%v)", host, signed.URL, signed.Header.Get("Authorization"), err)
 		}
 	}
 }
@@ -53,6 +56,9 @@ func testServer(t *testing.T, config *tampv1.Store) {
 		"every other request fails":          testEveryOtherRequestFails,
 		"a delete fails in part":             testPartialDelete,
 		"a body damaged on the way":          testDamagedBody,
+		"checksums that it vouches for":      testVouchedChecksums,
+		"copies":                             testCopies,
+		"a wrong clock":                      testWrongClock,
 		"wrong keys":                         testWrongKeys,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, config) })
@@ -65,7 +71,7 @@ func open(t *testing.T, config *tampv1.Store) *Store {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.firstPause = time.Millisecond
+	s.firstPause, s.patience = time.Millisecond, time.Minute
 	t.Cleanup(s.Close)
 	return s
 }
@@ -225,12 +231,12 @@ func testMultipart(t *testing.T, config *tampv1.Store) {
 
 	s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.URL.Query().Get("partNumber") == "2" {
-			refuse(w, r, http.StatusServiceUnavailable, "SlowDown")
+			refuse(w, r, http.StatusInternalServerError, "InternalError")
 			return
 		}
 		server.ServeHTTP(w, r)
 	})
-	wantOutage(t, put(t.Context(), s, "multipart/failed", data), "SlowDown")
+	wantOutage(t, put(t.Context(), s, "multipart/failed", data), "InternalError")
 	wantUploads(t, s, "multipart/", 0)
 	if got := listAll(t, s, "multipart/"); !slices.Equal(got, []string{"multipart/whole"}) {
 		t.Fatal(got)
@@ -240,9 +246,10 @@ func testMultipart(t *testing.T, config *tampv1.Store) {
 func testAbandonedUploads(t *testing.T, config *tampv1.Store) {
 	s, ctx := open(t, config), t.Context()
 	for _, path := range []string{"abandoned/1/a", "abandoned/1/a", "abandoned/2/b", "abandoned-beside"} {
-		id, err := s.core.NewMultipartUpload(ctx, s.bucket, path, minio.PutObjectOptions{})
+		u := &upload{Multipart: Multipart{Path: path}}
+		err := s.begin(ctx, u)
 		if err == nil {
-			_, err = s.core.PutObjectPart(ctx, s.bucket, path, id, 1, strings.NewReader("x"), 1, minio.PutObjectPartOptions{})
+			err = s.sendParts(ctx, u, strings.NewReader("x"), 1)
 		}
 		if err != nil {
 			t.Fatal(err)

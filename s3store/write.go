@@ -1,28 +1,21 @@
 package s3store
 
 import (
-	"bytes"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
-	"time"
+	"maps"
+	"net/http"
 
-	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/errgroup"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
-	// An object of up to partBytes takes one PUT. Parts grow only to stay within S3's count.
-	partBytes = 8 << 20
-	maxParts  = 10000
-	// Each part that is being sent is held in memory.
-	partsAtOnce = 3
+	contentType = "application/octet-stream"
+	// S3 copies no larger object in one request.
+	maxCopyBytes = 5 << 30
 )
-
-var errWrite = errors.New("the write failed")
 
 // Put implements worker.Store. It reads size bytes from where body stands, once. The object appears
 // whole or not at all.
@@ -32,6 +25,9 @@ func (s *Store) Put(ctx context.Context, path string, body io.ReadSeeker, size i
 
 // PutStream is Put for a body that cannot seek.
 func (s *Store) PutStream(ctx context.Context, path string, body io.Reader, size int64) error {
+	if err := checkPath(path); err != nil {
+		return err
+	}
 	if size < 0 {
 		return fmt.Errorf("writing %s: no object has %d bytes", path, size)
 	}
@@ -42,95 +38,66 @@ func (s *Store) PutStream(ctx context.Context, path string, body io.Reader, size
 	if _, err := io.ReadFull(body, data); err != nil {
 		return fmt.Errorf("reading the body of %s: %w", path, err)
 	}
-	sum := checksum(data)
-	return s.do(ctx, "writing", path, len(data), func(ctx context.Context) error {
-		_, err := s.core.PutObject(ctx, s.bucket, path, bytes.NewReader(data), size, sum, "", minio.PutObjectOptions{DisableContentSha256: true})
-		if err != nil {
-			return fmt.Errorf("%w: %w", errWrite, err)
-		}
-		return nil
-	})
-}
-
-// checksum has the server refuse a body that was damaged on the way. Nothing else would notice
-// before the file was read, when its inputs may be gone.
-func checksum(body []byte) string {
-	sum := md5.Sum(body)
-	return base64.StdEncoding.EncodeToString(sum[:])
-}
-
-func (s *Store) putParts(ctx context.Context, path string, body io.Reader, size int64) error {
-	upload := Multipart{Path: path}
-	err := s.do(ctx, "starting to write", path, 0, func(ctx context.Context) (err error) {
-		upload.ID, err = s.core.NewMultipartUpload(ctx, s.bucket, path, minio.PutObjectOptions{})
+	return s.do(ctx, call{verb: "writing", path: path, writes: true, bytes: len(data)}, func(ctx context.Context) error {
+		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption, body: data}, s.checksums.Load())
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	parts, err := s.sendParts(ctx, upload, body, size)
-	if err == nil {
-		err = s.complete(ctx, upload, parts, size)
-	}
-	if err != nil {
-		// The collector finds the upload if this fails too.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-		defer cancel()
-		_ = s.AbortMultipart(ctx, upload)
-	}
-	return err
 }
 
-func (s *Store) sendParts(ctx context.Context, upload Multipart, body io.Reader, size int64) ([]minio.CompletePart, error) {
-	each := max(partBytes, size/maxParts+1)
-	parts := make([]minio.CompletePart, (size+each-1)/each)
-	free := make(chan []byte, partsAtOnce)
-	for range partsAtOnce {
-		free <- nil
+// Copy gives the object at from, which has this size, a second path. The server does the work if it can.
+func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
+	if err := errors.Join(checkPath(from), checkPath(to)); err != nil {
+		return err
 	}
-	senders, ctx := errgroup.WithContext(ctx)
-	senders.Go(func() error {
-		for i := range parts {
-			data := <-free
-			if err := ctx.Err(); err != nil {
-				return fmt.Errorf("writing %s: %w", upload.Path, err)
-			}
-			if data == nil {
-				data = make([]byte, each)
-			}
-			data = data[:min(each, size-int64(i)*each)]
-			if _, err := io.ReadFull(body, data); err != nil {
-				return fmt.Errorf("reading the body of %s: %w", upload.Path, err)
-			}
-			senders.Go(func() error {
-				defer func() { free <- data }()
-				options := minio.PutObjectPartOptions{Md5Base64: checksum(data), DisableContentSha256: true}
-				return s.do(ctx, "writing a part of", upload.Path, len(data), func(ctx context.Context) error {
-					part, err := s.core.PutObjectPart(ctx, s.bucket, upload.Path, upload.ID, i+1, bytes.NewReader(data), int64(len(data)), options)
-					parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: part.ETag}
-					return err
-				})
+	byServer := size <= maxCopyBytes
+	if byServer {
+		header := http.Header{"X-Amz-Copy-Source": {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
+		maps.Copy(header, s.encryption)
+		err := s.do(ctx, call{verb: "copying", path: from, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+			err := s.send(ctx, request{method: http.MethodPut, path: to, header: header}, func(answer *http.Response) error {
+				return readDocument(answer, &struct{}{})
 			})
-		}
-		return nil
-	})
-	return parts, senders.Wait()
-}
-
-func (s *Store) complete(ctx context.Context, upload Multipart, parts []minio.CompletePart, size int64) error {
-	// Some servers copy the parts before they answer, at a disk's speed rather than a network's.
-	return s.do(ctx, "finishing", upload.Path, int(size/64), func(ctx context.Context) error {
-		_, err := s.core.CompleteMultipartUpload(ctx, s.bucket, upload.Path, upload.ID, parts, minio.PutObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
-			// An earlier try may have worked, and its answer been lost.
-			info, statErr := s.core.StatObject(ctx, s.bucket, upload.Path, minio.StatObjectOptions{})
-			if statErr == nil && info.Size == size {
+			if refusalIn(err).Code == noSuchKey {
+				return errAbsent
+			}
+			if byServer = !unsupported(err); !byServer {
 				return nil
 			}
-		}
+			return err
+		})
 		if err != nil {
-			return fmt.Errorf("%w: %w", errWrite, err)
+			return err
 		}
-		return nil
-	})
+	}
+	if byServer {
+		return s.confirm(ctx, to, size)
+	}
+	body, err := s.Get(ctx, from, 0, size)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return s.PutStream(ctx, to, body, size)
+}
+
+// confirm looks an object up after a server has said that it made it. Some say so to a repeated request
+// whose first try they never finished.
+func (s *Store) confirm(ctx context.Context, path string, size int64) error {
+	stored, err := s.Stat(ctx, path)
+	if err != nil {
+		// The cause is kept as text: it is the store that failed, not an object that is missing.
+		return fmt.Errorf("the write to %s was acknowledged, but cannot be found: %s", s.name, err.Error())
+	}
+	if stored != size {
+		return fmt.Errorf("the write of %s to %s was acknowledged, but the object has %d bytes, not %d", path, s.name, stored, size)
+	}
+	return nil
+}
+
+// checkPath refuses the empty path, which in a URL would name the bucket itself.
+func checkPath(path string) error {
+	if path == "" {
+		return errors.New("an object's path cannot be empty")
+	}
+	return nil
 }

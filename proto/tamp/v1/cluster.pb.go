@@ -164,9 +164,13 @@ func (FindingKind) EnumDescriptor() ([]byte, []int) {
 type Store struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An http or https URL. Empty means metadata only: the collector runs against a store that does nothing.
-	Endpoint      string `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Region        string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Bucket        string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Endpoint string `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Region   string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Bucket   string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The server-side encryption that every write asks for: "AES256", "aws:kms" or "aws:kms:dsse". Empty or "none" asks for none.
+	Encryption string `protobuf:"bytes,100,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// For the last two: the id, alias or ARN of the KMS key, which is no secret. Empty or "none" means the bucket's own.
+	EncryptionKey string `protobuf:"bytes,101,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +222,20 @@ func (x *Store) GetRegion() string {
 func (x *Store) GetBucket() string {
 	if x != nil {
 		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Store) GetEncryption() string {
+	if x != nil {
+		return x.Encryption
+	}
+	return ""
+}
+
+func (x *Store) GetEncryptionKey() string {
+	if x != nil {
+		return x.EncryptionKey
 	}
 	return ""
 }
@@ -1833,11 +1851,15 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"S\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
-	"\x06bucket\x18\x03 \x01(\tR\x06bucket\"\x8c\x03\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x1e\n" +
+	"\n" +
+	"encryption\x18d \x01(\tR\n" +
+	"encryption\x12%\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\x8c\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +

@@ -1,0 +1,111 @@
+package s3store
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/binary"
+	"hash"
+	"hash/crc32"
+	"hash/crc64"
+	"net/http"
+	"strings"
+)
+
+// Every body carries a checksum, so that the server refuses one that was damaged on the way. Nothing else
+// would notice before the file was read, when its inputs may be gone.
+//
+// Every server checks an MD5, but that is most of a transfer's cost. A server that does not know CRC32C may
+// ignore the header, so bodies carry both until an answer has repeated their CRC32C.
+const (
+	sendBoth = iota
+	sendCRC32C
+	sendMD5
+)
+
+const (
+	crcHeader          = "X-Amz-Checksum-Crc32c"
+	checksumTypeHeader = "X-Amz-Checksum-Type"
+	fullObject         = "FULL_OBJECT"
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	nvme       = crc64.MakeTable(0x9a6c9329ac4bc9b5)
+)
+
+func encodeCRC(sum uint32) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
+}
+
+func encodeMD5(body []byte) string {
+	sum := md5.Sum(body)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// sendBody makes one try at a PUT, with the checksums that the server is known to check. It returns the answer's headers.
+func (s *Store) sendBody(ctx context.Context, r request, mode int32) (answered http.Header, err error) {
+	header := http.Header{"Content-Type": {contentType}}
+	for name, value := range r.header {
+		header[name] = value
+	}
+	if mode != sendMD5 {
+		header[crcHeader] = []string{encodeCRC(crc32.Checksum(r.body, castagnoli))}
+	}
+	if mode != sendCRC32C {
+		header["Content-Md5"] = []string{encodeMD5(r.body)}
+	}
+	withSums := r
+	withSums.header = header
+	err = s.send(ctx, withSums, func(answer *http.Response) error {
+		answered = answer.Header
+		return nil
+	})
+	switch checked := answered.Get(crcHeader) == header.Get(crcHeader); {
+	case mode == sendMD5:
+	case err == nil && checked:
+		s.checksums.CompareAndSwap(sendBoth, sendCRC32C)
+	case err == nil && mode == sendCRC32C:
+		// Another server now has the address, and it may have checked nothing.
+		s.checksums.Store(sendBoth)
+		return s.sendBody(ctx, r, sendBoth)
+	case unsupported(err):
+		if answered, err = s.sendBody(ctx, r, sendMD5); err == nil {
+			s.checksums.Store(sendMD5)
+		}
+	}
+	return answered, err
+}
+
+// unsupported reports whether a refusal may mean that the server lacks a feature which the request used.
+func unsupported(err error) bool {
+	switch refusal := refusalIn(err); refusal.Code {
+	case "NotImplemented", "MethodNotAllowed", "InvalidArgument", "InvalidRequest":
+		return true
+	default:
+		return refusal.status == http.StatusNotImplemented || refusal.status == http.StatusMethodNotAllowed
+	}
+}
+
+// Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
+// The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
+func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
+	header, _, err := s.head(ctx, path, http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}})
+	if kind := header.Get(checksumTypeHeader); err != nil || kind != "" && !strings.EqualFold(kind, fullObject) {
+		return nil, nil, err
+	}
+	for _, known := range []struct {
+		header string
+		hash   hash.Hash
+	}{
+		{crcHeader, crc32.New(castagnoli)},
+		{"X-Amz-Checksum-Crc32", crc32.NewIEEE()},
+		{"X-Amz-Checksum-Crc64nvme", crc64.New(nvme)},
+	} {
+		// A checksum of the checksums of parts ends in their number, and so does not decode.
+		if sum, err := base64.StdEncoding.DecodeString(header.Get(known.header)); err == nil && len(sum) == known.hash.Size() {
+			return known.hash, sum, nil
+		}
+	}
+	return nil, nil, nil
+}

@@ -1,0 +1,157 @@
+package s3store
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Where objects must be deleted one by one, so many requests are in flight for each call.
+const singleDeletesAtOnce = 32
+
+// Delete removes objects, and returns the cause for each path that may still exist. Removing an
+// absent object succeeds.
+func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]error) {
+	failed = map[string]error{}
+	// Once the store has failed a whole batch, the others are not tried.
+	var down error
+	for batch := range slices.Chunk(paths, PageSize) {
+		pending := map[string]bool{}
+		for _, path := range batch {
+			pending[path] = true
+		}
+		size, err := len(pending), down
+		if err == nil {
+			err = s.deleteBatch(ctx, pending, failed)
+		}
+		for path := range pending {
+			failed[path] = err
+		}
+		if len(pending) == size {
+			down = err
+		}
+	}
+	return failed
+}
+
+// deleteBatch takes each path out of pending once the server has answered for it, with success or with a
+// lasting failure, which goes into failed. The error says why any are left.
+func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+	paths := slices.Sorted(maps.Keys(pending))
+	if !s.noBatchDelete.Load() && !slices.ContainsFunc(paths, unfitForXML) {
+		err := s.do(ctx, call{verb: "deleting", path: paths[0], writes: true}, func(ctx context.Context) error {
+			err := s.deleteTogether(ctx, pending, failed)
+			if unsupported(err) {
+				s.noBatchDelete.Store(true)
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.deleteEach(ctx, pending, failed)
+}
+
+// unfitForXML reports whether a batch's document would name another object in place of this one.
+func unfitForXML(path string) bool {
+	return path == "" || strings.ContainsFunc(path, func(r rune) bool { return r < ' ' || utf8.RuneError <= r && r <= 0xffff })
+}
+
+func (s *Store) deleteTogether(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+	type object struct{ Key string }
+	var batch struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Delete"`
+		Object  []object
+	}
+	for _, path := range slices.Sorted(maps.Keys(pending)) {
+		batch.Object = append(batch.Object, object{path})
+	}
+	document, err := xml.Marshal(batch)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		Deleted []object
+		Error   []struct{ Key, Code string }
+	}
+	header := http.Header{"Content-Md5": {encodeMD5(document)}, "Content-Type": {"application/xml"}}
+	err = s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, header: header, body: document},
+		func(answer *http.Response) error { return readDocument(answer, &result) })
+	if err != nil {
+		return err
+	}
+	for _, deleted := range result.Deleted {
+		delete(pending, deleted.Key)
+	}
+	err = errors.New("the server's answer left the object out")
+	for _, kept := range result.Error {
+		refusal := &s3Error{Code: kept.Code, Message: "the server kept it"}
+		if passing(refusal, false) {
+			err = refusal
+			continue
+		}
+		if kept.Code != noSuchKey && pending[kept.Key] {
+			failed[kept.Key] = s.giveUp(call{verb: "deleting", path: kept.Key}, refusal)
+		}
+		delete(pending, kept.Key)
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	return err
+}
+
+// deleteEach stops at the first failure that is not one object's own.
+func (s *Store) deleteEach(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+	var mu sync.Mutex
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(singleDeletesAtOnce)
+	for _, path := range slices.Sorted(maps.Keys(pending)) {
+		deletes.Go(func() error {
+			lasting, err := s.deleteOne(ctx, path)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			delete(pending, path)
+			if lasting != nil {
+				failed[path] = lasting
+			}
+			return nil
+		})
+	}
+	return deletes.Wait()
+}
+
+// deleteOne returns the server's refusal of this object apart from any other failure.
+func (s *Store) deleteOne(ctx context.Context, path string) (lasting, err error) {
+	if err := checkPath(path); err != nil {
+		return err, nil
+	}
+	c := call{verb: "deleting", path: path, writes: true}
+	err = s.do(ctx, c, func(ctx context.Context) error {
+		err := s.send(ctx, request{method: http.MethodDelete, path: path}, nil)
+		switch refusalIn(err).Code {
+		case noSuchKey:
+			// S3 answers 204 for an absent object, but Google's storage answers this.
+			return nil
+		case "AccessDenied", "InvalidURI":
+			lasting = s.giveUp(c, err)
+			return nil
+		}
+		return err
+	})
+	return lasting, err
+}

@@ -1,0 +1,219 @@
+package s3store
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// An object of up to partBytes takes one PUT. Parts grow only to stay within S3's count.
+	partBytes = 8 << 20
+	maxParts  = 10000
+	// Each part that is being sent is held in memory.
+	partsAtOnce = 3
+	// A server that copies bytes before it answers does so this many times faster than the slowest network.
+	serverCopyFactor = 64
+
+	noSuchUpload = "NoSuchUpload"
+)
+
+// Multipart is an upload in parts that was begun, and neither completed nor aborted.
+type Multipart struct {
+	Path string `xml:"Key"`
+	ID   string `xml:"UploadId"`
+}
+
+// An upload is a Multipart that this process is making.
+type upload struct {
+	Multipart
+	// withCRC is set if the server was asked to keep CRC32Cs, and wholeCRC if it agreed to keep one of the whole object.
+	withCRC, wholeCRC bool
+	crc               uint32
+	parts             []sentPart
+}
+
+type sentPart struct {
+	PartNumber     int
+	ETag           string
+	ChecksumCRC32C string `xml:",omitempty"`
+}
+
+func (s *Store) putParts(ctx context.Context, path string, body io.Reader, size int64) error {
+	u := &upload{Multipart: Multipart{Path: path}, withCRC: s.checksums.Load() != sendMD5}
+	err := s.do(ctx, call{verb: "starting to write", path: path, writes: true}, func(ctx context.Context) error {
+		err := s.begin(ctx, u)
+		if u.withCRC && unsupported(err) {
+			u.withCRC = false
+			err = s.begin(ctx, u)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = s.sendParts(ctx, u, body, size)
+	if err == nil {
+		err = s.complete(ctx, u, size)
+	}
+	if err != nil {
+		// The collector finds the upload if this fails too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		_ = s.AbortMultipart(ctx, u.Multipart)
+	}
+	return err
+}
+
+func (s *Store) begin(ctx context.Context, u *upload) error {
+	header := http.Header{"Content-Type": {contentType}}
+	maps.Copy(header, s.encryption)
+	if u.withCRC {
+		header.Set("X-Amz-Checksum-Algorithm", "CRC32C")
+		header.Set(checksumTypeHeader, fullObject)
+	}
+	return s.send(ctx, request{method: http.MethodPost, path: u.Path, query: url.Values{"uploads": {""}}, header: header}, func(answer *http.Response) error {
+		var begun Multipart
+		if err := readDocument(answer, &begun); err != nil {
+			return err
+		}
+		if begun.ID == "" {
+			return errors.New("the answer names no upload")
+		}
+		u.ID, u.wholeCRC = begun.ID, answer.Header.Get(checksumTypeHeader) == fullObject
+		return nil
+	})
+}
+
+func (s *Store) sendParts(ctx context.Context, u *upload, body io.Reader, size int64) error {
+	each := max(partBytes, size/maxParts+1)
+	u.parts = make([]sentPart, (size+each-1)/each)
+	free := make(chan []byte, partsAtOnce)
+	for range partsAtOnce {
+		free <- nil
+	}
+	senders, ctx := errgroup.WithContext(ctx)
+	senders.Go(func() error {
+		for i := range u.parts {
+			data := <-free
+			if err := ctx.Err(); err != nil {
+				return fmt.Errorf("writing %s: %w", u.Path, err)
+			}
+			length := min(each, size-int64(i)*each)
+			if data == nil {
+				data = make([]byte, length)
+			}
+			data = data[:length]
+			if _, err := io.ReadFull(body, data); err != nil {
+				return fmt.Errorf("reading the body of %s: %w", u.Path, err)
+			}
+			u.crc = crc32.Update(u.crc, castagnoli, data)
+			senders.Go(func() error {
+				defer func() { free <- data }()
+				return s.sendPart(ctx, u, i, data)
+			})
+		}
+		return nil
+	})
+	return senders.Wait()
+}
+
+func (s *Store) sendPart(ctx context.Context, u *upload, index int, data []byte) error {
+	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}, body: data}
+	return s.do(ctx, call{verb: "writing a part of", path: u.Path, writes: true, bytes: len(data)}, func(ctx context.Context) error {
+		mode := int32(sendMD5)
+		if u.withCRC {
+			mode = s.checksums.Load()
+		}
+		answered, err := s.sendBody(ctx, r, mode)
+		u.parts[index] = sentPart{PartNumber: index + 1, ETag: answered.Get("Etag")}
+		if u.withCRC {
+			u.parts[index].ChecksumCRC32C = answered.Get(crcHeader)
+		}
+		return err
+	})
+}
+
+func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
+	document, err := xml.Marshal(struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUpload"`
+		Part    []sentPart
+	}{Part: u.parts})
+	if err != nil {
+		return err
+	}
+	r := request{method: http.MethodPost, path: u.Path, query: url.Values{"uploadId": {u.ID}}, header: http.Header{"Content-Type": {"application/xml"}}, body: document}
+	if u.wholeCRC {
+		r.header.Set(crcHeader, encodeCRC(u.crc))
+		r.header.Set(checksumTypeHeader, fullObject)
+	}
+	repeat := false
+	err = s.do(ctx, call{verb: "finishing", path: u.Path, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
+		if repeat && refusalIn(err).Code == noSuchUpload {
+			// An earlier try may have worked, and its answer been lost.
+			return nil
+		}
+		repeat = true
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.confirm(ctx, u.Path, size)
+}
+
+// ListMultiparts returns the unfinished uploads under prefix.
+func (s *Store) ListMultiparts(ctx context.Context, prefix string) ([]Multipart, error) {
+	type listing struct {
+		IsTruncated        bool
+		NextKeyMarker      string
+		NextUploadIDMarker string `xml:"NextUploadIdMarker"`
+		Upload             []Multipart
+	}
+	var uploads []Multipart
+	// MinIO takes a prefix for a whole name, so the prefix is applied here.
+	query := url.Values{"uploads": {""}, "max-uploads": {strconv.Itoa(PageSize)}}
+	for {
+		page, err := getDocument[listing](ctx, s, call{verb: "listing uploads under", path: prefix}, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, upload := range page.Upload {
+			if strings.HasPrefix(upload.Path, prefix) {
+				uploads = append(uploads, upload)
+			}
+		}
+		if !page.IsTruncated || page.NextKeyMarker == query.Get("key-marker") && page.NextUploadIDMarker == query.Get("upload-id-marker") {
+			return uploads, nil
+		}
+		query.Set("key-marker", page.NextKeyMarker)
+		query.Set("upload-id-marker", page.NextUploadIDMarker)
+	}
+}
+
+// AbortMultipart discards an upload's parts. Aborting one that has ended succeeds.
+func (s *Store) AbortMultipart(ctx context.Context, upload Multipart) error {
+	if upload.Path == "" || upload.ID == "" {
+		// A server could take the request for the deletion of the object or the bucket.
+		return errors.New("an upload to abort needs a path and an id")
+	}
+	return s.do(ctx, call{verb: "aborting the upload of", path: upload.Path, writes: true}, func(ctx context.Context) error {
+		err := s.send(ctx, request{method: http.MethodDelete, path: upload.Path, query: url.Values{"uploadId": {upload.ID}}}, nil)
+		if refusalIn(err).Code == noSuchUpload {
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,166 @@
+package s3store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// Bodies are not signed, since that would cost a SHA-256 of every byte. Their checksums are.
+	unsignedPayload = "UNSIGNED-PAYLOAD"
+	// A page of a listing is far smaller than this.
+	maxDocumentBytes = 16 << 20
+	maxMessageBytes  = 300
+)
+
+// A request is one S3 call. It can be sent any number of times.
+type request struct {
+	method string
+	// path is that of an object, or "" for the bucket.
+	path   string
+	query  url.Values
+	header http.Header
+	body   []byte
+}
+
+// send makes one try. It calls read, which may be nil, only for an answer that reports success, and returns any other as an *s3Error.
+func (s *Store) send(ctx context.Context, r request, read func(*http.Response) error) error {
+	keys, err := s.keys.get(ctx)
+	if err != nil {
+		return err
+	}
+	signed, err := s.sign(ctx, r, keys)
+	if err != nil {
+		return err
+	}
+	answer, err := s.transport.RoundTrip(signed)
+	if err != nil {
+		return hideKeys(err, keys)
+	}
+	defer func() {
+		// A connection is used again only if its answer was read to the end.
+		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10)
+		_ = answer.Body.Close()
+	}()
+	switch {
+	case answer.StatusCode >= http.StatusMultipleChoices:
+		err = s.failure(ctx, answer, keys)
+	case read != nil:
+		err = read(answer)
+	}
+	return hideKeys(err, keys)
+}
+
+func (s *Store) sign(ctx context.Context, r request, keys aws.Credentials) (*http.Request, error) {
+	header := make(http.Header, len(r.header)+5)
+	maps.Copy(header, r.header)
+	header["X-Amz-Content-Sha256"], header["User-Agent"] = []string{unsignedPayload}, []string{"tamp"}
+	target := &url.URL{Scheme: s.scheme, Host: s.host, Path: s.base + "/" + r.path, RawQuery: r.query.Encode()}
+	target.RawPath = s3utils.EncodePath(target.Path)
+	signed := (&http.Request{Method: r.method, URL: target, Header: header, ContentLength: int64(len(r.body))}).WithContext(ctx)
+	if len(r.body) > 0 {
+		signed.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(r.body)), nil }
+		signed.Body = io.NopCloser(bytes.NewReader(r.body))
+	}
+	return signed, s.signer.SignHTTP(ctx, keys, signed, unsignedPayload, "s3", s.region, time.Now().Add(time.Duration(s.clockOffset.Load())))
+}
+
+// An s3Error is a server's refusal of a request, or of one key in a batch.
+type s3Error struct {
+	// status is 0 for a key in a batch.
+	status int
+	// Code is empty if the answer had no error document: that to a HEAD never has, and a proxy's may not.
+	Code, Message string
+	// mended says that the cause was a clock or keys that have since been put right.
+	mended bool
+}
+
+func (e *s3Error) Error() string {
+	if e.Code == "" {
+		return fmt.Sprintf("the server answered %d %s", e.status, http.StatusText(e.status))
+	}
+	return fmt.Sprintf("%s (%s)", e.Message, e.Code)
+}
+
+// refusalIn returns the server's refusal, or an empty one if err is of another kind.
+func refusalIn(err error) *s3Error {
+	if refusal, ok := errors.AsType[*s3Error](err); ok {
+		return refusal
+	}
+	return &s3Error{}
+}
+
+// failure reads a refusal, and corrects what it shows to be wrong on this side.
+func (s *Store) failure(ctx context.Context, answer *http.Response, keys aws.Credentials) error {
+	refusal := &s3Error{status: answer.StatusCode}
+	// Whatever is not S3's document leaves the code empty.
+	_ = xml.NewDecoder(io.LimitReader(answer.Body, 64<<10)).Decode(refusal)
+	switch {
+	case answer.StatusCode != http.StatusForbidden && answer.StatusCode != http.StatusBadRequest:
+	case s.correctClock(answer):
+		refusal.mended = true
+	case refusal.Code == "", refusal.Code == "ExpiredToken", refusal.Code == "InvalidToken", refusal.Code == "InvalidAccessKeyId", refusal.Code == "SignatureDoesNotMatch":
+		refusal.mended = s.keys.replace(ctx, keys)
+	}
+	return refusal
+}
+
+// readDocument decodes an answer's XML. Slow calls send their status first, and report a failure only here.
+func readDocument(answer *http.Response, into any) error {
+	text, err := io.ReadAll(io.LimitReader(answer.Body, maxDocumentBytes))
+	if err != nil {
+		return err
+	}
+	decoder := xml.NewDecoder(bytes.NewReader(text))
+	for {
+		token, err := decoder.Token()
+		if err != nil {
+			return fmt.Errorf("the answer is not S3's XML: %w", err)
+		}
+		root, ok := token.(xml.StartElement)
+		if ok && root.Name.Local == "Error" {
+			refusal := &s3Error{status: answer.StatusCode}
+			return cmp.Or[error](decoder.DecodeElement(refusal, &root), refusal)
+		}
+		if ok {
+			return decoder.DecodeElement(into, &root)
+		}
+	}
+}
+
+// hideKeys takes the keys out of an error, since a server or a proxy may repeat the request's headers.
+// Even the access key is hidden, because it is the secret one if the two were given the wrong way round.
+func hideKeys(err error, keys aws.Credentials) error {
+	if err == nil {
+		return nil
+	}
+	hide := func(text string) string {
+		for _, key := range []string{keys.SessionToken, keys.SecretAccessKey, keys.AccessKeyID} {
+			// A short key is no secret, and would match ordinary words.
+			if len(key) >= 8 {
+				text = strings.ReplaceAll(text, key, "[hidden]")
+			}
+		}
+		return text
+	}
+	if refusal, ok := errors.AsType[*s3Error](err); ok {
+		refusal.Code, refusal.Message = hide(refusal.Code), hide(refusal.Message)
+		refusal.Message = strings.ToValidUTF8(refusal.Message[:min(len(refusal.Message), maxMessageBytes)], "?")
+	} else if text := hide(err.Error()); text != err.Error() {
+		return errors.New(text)
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package s3store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	// Throttled tries do not count towards maxTries. They end when the store's patience does.
+	maxTries = 8
+	// The pause between tries doubles this many times.
+	maxDoublings = 6
+	// A request with a body gets more time, enough to send it at this rate.
+	minBytesPerSecond = 256 << 10
+)
+
+// A call describes the work that do repeats.
+type call struct {
+	// verb and path start an error's text.
+	verb, path string
+	// writes is set if the call changes the store.
+	writes bool
+	// bytes lengthens the time limit of each try.
+	bytes int
+}
+
+// errAbsent is how a try reports that the server said the object is not there.
+var errAbsent = errors.New("absent")
+
+// do tries a call until it works, fails for good or has had its tries.
+func (s *Store) do(ctx context.Context, c call, try func(context.Context) error) error {
+	pace := &s.reads
+	if c.writes {
+		pace = &s.writes
+	}
+	timeout := s.timeout + time.Duration(c.bytes/minBytesPerSecond)*time.Second
+	began := time.Now()
+	var failures, hangs int
+	for tries := 0; ; tries++ {
+		asked := time.Now()
+		pace.wait(ctx)
+		tryCtx, cancel := context.WithTimeout(ctx, timeout)
+		err := try(tryCtx)
+		if err != nil && tryCtx.Err() != nil {
+			hangs++
+			err = fmt.Errorf("no whole answer in %v", timeout)
+		}
+		cancel()
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("%s %s: %w", c.verb, c.path, ctx.Err())
+		case errors.Is(err, errAbsent):
+			return fmt.Errorf("%s %s: %w", c.verb, c.path, fs.ErrNotExist)
+		case throttled(err):
+			pace.slowDown(asked)
+			if time.Since(began) > s.patience {
+				return s.giveUp(c, err)
+			}
+		default:
+			failures++
+			if failures == maxTries || hangs == 2 || !passing(err, c.writes) {
+				return s.giveUp(c, err)
+			}
+		}
+		pause := s.firstPause << min(tries, maxDoublings)
+		sleep(ctx, pause/2+rand.N(pause/2))
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// A callError keeps its cause as text, so that it cannot pass for a missing object or for the end of one.
+type callError struct {
+	text    string
+	refusal *s3Error
+}
+
+func (e *callError) Error() string { return e.text }
+
+// Is matches fs.ErrPermission if the server refused the object, and not the keys. An answer to a HEAD cannot tell the two apart.
+func (e *callError) Is(target error) bool {
+	code := e.refusal.Code
+	return target == fs.ErrPermission && e.refusal.status == http.StatusForbidden && (code == "" || code == "AccessDenied" || code == "InvalidObjectState")
+}
+
+func (s *Store) giveUp(c call, cause error) error {
+	return &callError{fmt.Sprintf("%s %s in %s: %v", c.verb, c.path, s.name, cause), refusalIn(cause)}
+}
+
+// throttled reports whether the server asked for fewer requests.
+func throttled(err error) bool {
+	refusal := refusalIn(err)
+	return refusal.Code == "SlowDown" || refusal.status == http.StatusTooManyRequests
+}
+
+// passing reports whether the same request might work a moment later.
+func passing(err error, writes bool) bool {
+	refusal, refused := errors.AsType[*s3Error](err)
+	if !refused {
+		return !errors.Is(err, errNoKeys)
+	}
+	switch refusal.Code {
+	case "SlowDown", "InternalError", "ServiceUnavailable", "RequestTimeout", "OperationAborted", "IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch":
+		return true
+	case "ExistingObjectIsDirectory":
+		// Stock versitygw says this to a PUT whose folder a DELETE has just removed.
+		return true
+	case "AccessDenied":
+		// MinIO says this in the same race.
+		return writes || refusal.mended
+	}
+	return refusal.mended || refusal.status == http.StatusRequestTimeout ||
+		refusal.status >= http.StatusInternalServerError && refusal.status != http.StatusNotImplemented
+}
