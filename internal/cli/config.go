@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,6 +43,23 @@ func (f settingFlags) settings() *tampv1.Settings {
 	}
 }
 
+type encryptionFlags struct {
+	StoreEncryption    string `placeholder:"KIND" help:"The server-side encryption that every write asks for: AES256, aws:kms, aws:kms:dsse or none."`
+	StoreEncryptionKey string `placeholder:"KEY" help:"The id, alias or ARN of its KMS key, or none for the bucket's own."`
+}
+
+// applyTo refuses a key that would be ignored.
+func (f encryptionFlags) applyTo(store *tampv1.Store) error {
+	store.Encryption, store.EncryptionKey = cmp.Or(f.StoreEncryption, store.Encryption), cmp.Or(f.StoreEncryptionKey, store.EncryptionKey)
+	if cmp.Or(f.StoreEncryptionKey, "none") != "none" && !strings.HasPrefix(store.Encryption, "aws:kms") {
+		return usagef("--store-encryption-key needs --store-encryption aws:kms")
+	}
+	if _, err := s3store.Open(store); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
 type configShowCmd struct {
 	connectFlags
 	jsonFlag
@@ -54,31 +72,34 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 }
 
 type configSetCmd struct {
-	settingFlags  `group:"Changes"`
-	StoreEndpoint string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Restart the workers afterwards."`
-	StoreRegion   string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
-	AllowMissing  bool   `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
+	settingFlags    `group:"Changes"`
+	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Restart the workers afterwards."`
+	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
+	encryptionFlags `group:"Changes"`
+	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
 	connectFlags
 	jsonFlag
 }
 
 func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	change := c.settings()
-	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion) != ""
+	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion, c.StoreEncryption, c.StoreEncryptionKey) != ""
 	if proto.Size(change) == 0 && !changesStore {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		if old := conn.node.Settings.GetStore(); changesStore {
 			change.Store = &tampv1.Store{
-				Endpoint: cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
-				Region:   cmp.Or(c.StoreRegion, old.GetRegion()),
-				Bucket:   old.GetBucket(),
+				Endpoint:      cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
+				Region:        cmp.Or(c.StoreRegion, old.GetRegion()),
+				Bucket:        old.GetBucket(),
+				Encryption:    old.GetEncryption(),
+				EncryptionKey: old.GetEncryptionKey(),
 			}
-			if _, err := s3store.Open(change.Store); err != nil {
-				return usageError{err}
+			if err := c.applyTo(change.Store); err != nil {
+				return err
 			}
-			if conn.hasStore() && !c.AllowMissing {
+			if conn.hasStore() && cmp.Or(c.StoreEndpoint, c.StoreRegion) != "" && !c.AllowMissing {
 				if err := checkNewStore(ctx, conn, change.Store); err != nil {
 					return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
 				}
@@ -154,6 +175,10 @@ func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
 	g.row("store-endpoint", cmp.Or(s.GetStore().GetEndpoint(), "none (metadata only)"))
 	g.row("store-region", cmp.Or(s.GetStore().GetRegion(), "-"))
 	g.row("bucket", cmp.Or(s.GetStore().GetBucket(), "-"))
+	if store := s.GetStore(); store.GetEncryption() != "" {
+		g.row("store-encryption", store.Encryption)
+		g.row("store-encryption-key", cmp.Or(store.EncryptionKey, "none"))
+	}
 	g.row("root", s.GetRoot())
 	for _, build := range s.GetBlocked().GetBuilds() {
 		g.row("blocked-build", build)

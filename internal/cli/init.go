@@ -12,7 +12,6 @@ import (
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 const nodeStartup = 5 * time.Second
@@ -27,6 +26,7 @@ type initCmd struct {
 	MetadataOnly  bool   `commandLineOnly:"" help:"Have no store. Tamp then deletes no object."`
 	Shards        uint32 `placeholder:"N" help:"Raft groups to spread the tables over. It cannot be changed. Default: one for each node."`
 	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
+	encryptionFlags
 	settingFlags
 	restoreFlags
 	accessFlags
@@ -49,8 +49,8 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		return usagef("say where the files are: give either --store-endpoint URL or --metadata-only")
 	case !c.MetadataOnly:
 		settings.Store = &tampv1.Store{Endpoint: c.StoreEndpoint, Region: c.StoreRegion, Bucket: c.Bucket}
-		if _, err := s3store.Open(settings.Store); err != nil {
-			return usageError{err}
+		if err := c.applyTo(settings.Store); err != nil {
+			return err
 		}
 	}
 	cl, err := c.dialNodes(nodes, nil)

@@ -244,5 +244,6 @@ func CheckSettings(s *tampv1.Settings) error {
 	longest := max(s.GetLeaseMs(), s.GetDeleteDelayMs(), s.GetVerdictMemoryMs(), s.GetNoProgressMs(), s.GetMaxPinMs())
 	return cmp.Or(checkBlocked(s.GetBlocked()), atMost("a duration in ms", longest, maxDurationMs), checkText("the root", s.GetRoot(), maxRootBytes),
 		checkText("the endpoint", store.GetEndpoint(), maxPathBytes),
+		checkText("the encryption key", store.GetEncryptionKey(), maxPathBytes),
 		checkText("the region", store.GetRegion(), maxLabelBytes), checkText("the bucket", store.GetBucket(), maxLabelBytes))
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -59,8 +58,10 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	bucket := s.node.Genesis().GetSettings().GetStore().GetBucket()
-	if err := checkStore(&tampv1.Store{Endpoint: req.GetSettings().GetStore().GetEndpoint(), Bucket: cmp.Or(bucket, "none")}); err != nil {
+	store := &tampv1.Store{Bucket: "none"}
+	proto.Merge(store, s.node.Genesis().GetSettings().GetStore())
+	proto.Merge(store, req.GetSettings().GetStore())
+	if err := checkStore(store); err != nil {
 		return nil, err
 	}
 	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
