@@ -9,14 +9,16 @@ from typing import Self
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
-from ._columns import Columns, admit, columns_of, schema_of
+from ._columns import Columns, admit, columns_in, columns_of, schema_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
 from ._lease import Lease
 from ._nodes import Message, Nodes
+from ._rows import as_table, fit_nulls
 from ._run import SortedRows, sort_types
 from ._snapshot import File, Snapshot
-from ._store import Store
+from ._store import Store, checksum
 
 # Those of "tamp up".
 _DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
@@ -85,7 +87,7 @@ class Client:
         """
         if isinstance(sort_by, str) or not sort_by:
             raise ValueError('sort_by is a list of columns, such as ["host", "time"]')
-        columns = columns_of(schema)
+        columns = admit({}, columns_of(fit_nulls(schema.empty_table(), {}).schema))
         sort_types(columns, sort_by)
         spec = {
             "name": table,
@@ -107,7 +109,12 @@ class Client:
             sorted_by, declared = _options(current["spec"])
             if sorted_by != list(sort_by):
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {sorted_by}")
-            if (wider := admit(declared, columns)) == declared:
+            if not declared and int(current["files"]):
+                with self.snapshot(table) as snapshot:
+                    wider = admit(_columns_of_files(snapshot.files, self._store), columns)
+            else:
+                wider = admit(declared, columns)
+            if wider == declared:
                 return
             change = {"id": current["id"], "revision": current["revision"]}
             try:
@@ -137,9 +144,9 @@ class Client:
         """
         if bool(producer) != bool(sequence):
             raise ValueError("give a producer and a sequence from 1 together")
-        if not isinstance(rows, pa.Table):
-            rows = pa.table(rows)
-        if not rows.num_rows:
+        rows = as_table(rows)
+        # A producer's empty batch uses up its number, so that the next can follow.
+        if not rows.num_rows and not producer:
             raise BadDataError("there are no rows to append")
         for _ in range(_MAX_LEASES):
             try:
@@ -147,8 +154,9 @@ class Client:
             except NoVerdictError as error:
                 raise Error(f"nothing was added: {error}") from None
             with contextlib.closing(lease):
-                run = {"partition": partition, "window": window, "files": self._upload(lease, rows)}
-                verdict = self._commit(lease, {"runs": [run], "producer": producer, "sequence": sequence})
+                cell = {"partition": partition, "window": window}
+                runs = [cell | {"files": self._upload(lease, rows)}] if rows.num_rows else []
+                verdict = self._commit(lease, {"runs": runs, "producer": producer, "sequence": sequence})
             match verdict["kind"].removeprefix("VERDICT_KIND_"):
                 case "COMMITTED" | "ALREADY_COMMITTED":
                     return Appended(int(verdict["version"]))
@@ -165,6 +173,7 @@ class Client:
     def _upload(self, lease: Lease, rows: pa.Table) -> list[Message]:
         spec = lease.granted["table"]
         sort_by, declared = _options(spec)
+        rows = fit_nulls(rows, declared)
         columns = columns_of(rows.schema)
         # Columns are only ever added, so rows that fit the lease's spec fit every later one.
         adds_columns = admit(declared, columns) != declared
@@ -177,6 +186,7 @@ class Client:
                 first, last = (base64.b64encode(key).decode() for key in (part.min_key, part.max_key))
                 files.append(
                     {"path": path, "bytes": len(part.data), "rows": part.rows, "min_key": first, "max_key": last}
+                    | {"checksum": checksum(part.data), "tombstones": 0}
                 )
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
@@ -217,12 +227,22 @@ class Client:
                 for f in run["files"]
             ]
             _, declared = _options(listed["spec"])
-            if files and not declared:
-                raise Error(f"table {table!r} has files but declares no columns. Call create_table with their schema")
+            declared = declared or _columns_of_files(files, store)
             return Snapshot(pin, store, table, int(listed["version"]), schema_of(declared), files)
         except BaseException:
             pin.close()
             raise
+
+
+def _columns_of_files(files: Sequence[File], store: Store) -> Columns:
+    """Reads every footer. Only a table whose files were committed with no columns declared needs this."""
+    columns: Columns = {}
+    for file in files:
+        try:
+            columns = admit(columns, columns_in(pq.read_metadata(file.path, filesystem=store.filesystem)))
+        except (BadDataError, OSError, pa.ArrowInvalid) as error:
+            raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
+    return columns
 
 
 def _no_verdict(cause: str, producer: str) -> NoVerdictError:

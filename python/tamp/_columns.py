@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,6 +10,9 @@ import pyarrow.parquet as pq
 from ._errors import BadDataError, Error
 
 Columns = dict[str, str]
+
+# The type of a column that has had only nulls. It gives way to the first real type that a writer brings.
+UNTYPED = "INT32/NULL"
 
 _UNITS = {"MILLIS": "ms", "MICROS": "us", "NANOS": "ns"}
 _JSON_UNITS = {"milliseconds": "MILLIS", "microseconds": "MICROS", "nanoseconds": "NANOS"}
@@ -21,7 +24,8 @@ _ARROW_TYPES = {
     "DOUBLE": pa.float64(),
     "FLOAT": pa.float32(),
     "FLOAT16": pa.float16(),
-    "INT96": pa.timestamp("ns"),
+    # In nanoseconds, a date outside 1677 to 2262 would wrap round. Spark and DuckDB read microseconds too.
+    "INT96": pa.timestamp("us"),
     "JSON": pa.json_(),
     "NULL": pa.null(),
     "STRING": pa.string(),
@@ -39,7 +43,15 @@ def columns_of(schema: pa.Schema) -> Columns:
         pq.ParquetWriter(empty, schema).close()
     except pa.ArrowException as error:
         raise BadDataError(f"Parquet cannot store the schema: {error}") from error
-    stored = pq.read_metadata(pa.BufferReader(empty.getvalue())).schema
+    return _columns(schema, pq.read_metadata(pa.BufferReader(empty.getvalue())).schema)
+
+
+def columns_in(footer: pq.FileMetaData) -> Columns:
+    """Returns the type text of each column of a file."""
+    return _columns(footer.schema.to_arrow_schema(), footer.schema)
+
+
+def _columns(schema: pa.Schema, stored: pq.ParquetSchema) -> Columns:
     leaves = (stored.column(i) for i in range(len(stored)))
     return {field.name: _text(field, leaves) for field in schema}
 
@@ -94,16 +106,36 @@ def admit(declared: Columns, columns: Columns) -> Columns:
     for name, text in declared.items():
         if name not in columns and not _nullable(text):
             raise BadDataError(f"column {name!r} is missing, and is {text} in the table")
+    admitted = dict(declared)
     for name, text in columns.items():
-        if declared.get(name, text) != text:
+        known = declared.get(name)
+        if known == text or (text == UNTYPED and known is not None and _nullable(known)):
+            continue
+        if known not in (None, UNTYPED):
             wanted = _Parser(declared[name]).field(name)
             hint = f"{wanted.type}" if wanted.nullable else f"{wanted.type}, with nullable=False"
-            raise BadDataError(f"column {name!r} is {text}, but the table's is {declared[name]}; cast it to {hint}")
-        if declared and name not in declared and not _nullable(text):
+            raise BadDataError(f"column {name!r} is {text}, but the table's is {known}; cast it to {hint}")
+        if declared and not _nullable(text):
             raise BadDataError(
                 f"new column {name!r} is {text}, but earlier rows have no value for it; make it nullable"
             )
-    return declared | columns
+        admitted[name] = text
+    _check_new_names(declared, admitted)
+    return admitted
+
+
+def _check_new_names(declared: Columns, admitted: Columns) -> None:
+    """SQL engines ignore case, so a query on the older name could get the newer column."""
+    first: dict[bytes, str] = {}
+    for name in admitted:
+        older = first.setdefault(name.encode().lower(), name)
+        if older != name and name not in declared:
+            raise BadDataError(f"column {name!r} differs only in case from {older!r}, which SQL cannot tell apart")
+
+
+def holds(kind: pa.DataType, test: Callable[[pa.DataType], bool]) -> bool:
+    """Reports whether a type, or any type inside it, passes a test."""
+    return bool(test(kind)) or any(holds(kind.field(i).type, test) for i in range(kind.num_fields))
 
 
 def schema_of(columns: Mapping[str, str]) -> pa.Schema:

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._columns import Columns, schema_of
+from ._columns import UNTYPED, Columns, holds, schema_of
 from ._errors import BadDataError
 
 _MAX_KEY_BYTES = 4096
@@ -56,7 +56,9 @@ class SortedRows:
         fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
         if any(map(_is_view, rows.schema)):
             rows = rows.cast(pa.schema(fields, rows.schema.metadata))
-        self._rows = rows.take(self._order)
+        # A column with no type is left out, and so reads as null whatever type it gets later.
+        untyped = [name for name, text in columns.items() if text == UNTYPED]
+        self._rows = rows.drop_columns(untyped).take(self._order)
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
@@ -65,16 +67,36 @@ class SortedRows:
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
         step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, self._rows.nbytes))
+        bounded = _leaves_with_true_bounds(self._rows)
         end = 0
         while end < count:
             start, sink = end, pa.BufferOutputStream()
-            with pq.ParquetWriter(sink, self._rows.schema, compression="zstd", write_page_checksum=True) as writer:
+            with pq.ParquetWriter(
+                sink, self._rows.schema, compression="zstd", write_page_checksum=True, write_statistics=bounded
+            ) as writer:
                 while end == start or (end < count and sink.tell() < target_bytes):
                     group, end = end, min(end + step, count)
                     # The files of a run must not share a key.
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     writer.write_table(self._rows.slice(group, end - group))
             yield Part(sink.getvalue(), end - start, self._key(start), self._key(end - 1))
+
+
+def _leaves_with_true_bounds(rows: pa.Table) -> list[str] | bool:
+    """Parquet's minimum and maximum leave NaN out, and readers that trust them would skip its rows."""
+    unbounded = {name for name in rows.column_names if _has_nan(rows[name])}
+    if not unbounded:
+        return True
+    empty = pa.BufferOutputStream()
+    pq.write_table(rows.drop_columns(list(unbounded)).slice(0, 0), empty)
+    return [leaf.path for leaf in pq.read_metadata(pa.BufferReader(empty.getvalue())).schema]
+
+
+def _has_nan(column: pa.ChunkedArray) -> bool:
+    """It does not look inside nested floats, and takes them to have some."""
+    if column.type in (pa.float32(), pa.float64()):
+        return bool(pc.any(pc.is_nan(column)).as_py())
+    return holds(column.type, pa.types.is_floating)
 
 
 def _is_view(field: pa.Field) -> bool:

@@ -4,6 +4,8 @@ from typing import TYPE_CHECKING, Self
 import pyarrow as pa
 import pyarrow.dataset as ds
 
+from ._dataset import files_dataset
+from ._duckdb import duckdb_relation, duckdb_schema
 from ._errors import Error
 from ._lease import Lease
 from ._store import Store
@@ -38,28 +40,22 @@ class Snapshot:
 
     def dataset(self) -> ds.Dataset:
         """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
+        return self._dataset(self.schema)
+
+    def _dataset(self, schema: pa.Schema) -> ds.Dataset:
         if self._pin.closed or self._pin.lost:
             cause = "is closed" if self._pin.closed else f"lost its pin ({self._pin.lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
-        parquet = ds.ParquetFileFormat(page_checksum_verification=True)
-        fragments = [parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes) for file in self.files]
-        return ds.FileSystemDataset(fragments, self.schema, parquet, self.filesystem)
+        return files_dataset(((file.path, file.bytes) for file in self.files), schema, self.filesystem)
 
     def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
         """Makes the table a view in the connection, by default a new one that downloads no extension."""
         import duckdb
 
-        dataset = self.dataset()
+        dataset = self._dataset(duckdb_schema(self.schema))
         if connection is None:
             connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-        columns = []
-        for field in self.schema:
-            name = '"' + field.name.replace('"', '""') + '"'
-            # DuckDB hands filters on bare columns to pyarrow, and keeps those on expressions.
-            columns.append(
-                name if _filters_alike(field.type) else f"CASE WHEN {name} NOTNULL THEN {name} END AS {name}"
-            )
-        return connection.register(self.table, connection.from_arrow(dataset).project(", ".join(columns)))
+        return connection.register(self.table, duckdb_relation(connection, dataset))
 
     def close(self) -> None:
         self._pin.close()
@@ -71,10 +67,3 @@ class Snapshot:
         if error and self._pin.lost:
             error.add_note(f"The snapshot had lost its pin ({self._pin.lost}), so its files may be gone.")
         self.close()
-
-
-def _filters_alike(kind: pa.DataType) -> bool:
-    """NaN is above every number in DuckDB but not in pyarrow, which also cannot compare extension types."""
-    if pa.types.is_floating(kind) or isinstance(kind, pa.BaseExtensionType):
-        return False
-    return all(_filters_alike(kind.field(i).type) for i in range(kind.num_fields))

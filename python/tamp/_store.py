@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
+import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
@@ -12,6 +13,7 @@ from ._errors import Error
 from ._nodes import Message
 
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
+_CHECKSUM_PIECE_BYTES = 1 << 20
 _environment = threading.Lock()
 
 
@@ -62,11 +64,32 @@ class Store:
         self.filesystem = filesystem
 
     def put(self, key: str, data: pa.Buffer) -> None:
+        """Stores an object, and checks that it is there at its size.
+
+        Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object.
+        """
+        path = f"{self.bucket}/{key}"
         try:
-            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+            with self.filesystem.open_output_stream(path, compression=None) as stream:
                 stream.write(data)
+            stored = self.filesystem.get_file_info(path).size
         except OSError as error:
             raise Error(
                 f"nothing was added, because an upload failed: {error}\n"
                 "Check the store, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials"
             ) from error
+        if stored != len(data):
+            found = "is not there" if stored is None else f"has {stored} bytes"
+            raise Error(
+                f"nothing was added: the store took {len(data)} bytes as {path}, but the object {found}\n"
+                "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
+            )
+
+
+def checksum(data: pa.Buffer) -> int:
+    """Returns the CRC32C, against which a merge checks the stored bytes."""
+    crc = 0
+    # The library takes only bytes, so the data is copied a piece at a time.
+    for start in range(0, len(data), _CHECKSUM_PIECE_BYTES):
+        crc = google_crc32c.extend(crc, data[start : start + _CHECKSUM_PIECE_BYTES].to_pybytes())
+    return crc

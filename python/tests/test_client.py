@@ -39,6 +39,12 @@ def test_a_replayed_append_adds_nothing(client: tamp.Client, events: str) -> Non
     assert (client.sequence(events, "a&b"), count(client, events)) == (1, 2)
 
 
+def test_an_empty_batch_uses_up_its_sequence(client: tamp.Client, events: str) -> None:
+    assert not client.append(events, ROWS.slice(0, 0), producer="p", sequence=1).duplicate
+    client.append(events, ROWS, producer="p", sequence=2)
+    assert count(client, events) == 2
+
+
 def test_a_snapshot_is_never_of_another_table_than_its_pin(
     client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

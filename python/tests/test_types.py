@@ -15,6 +15,8 @@ import tamp
 
 # The Go format's own samples of every type.
 SAMPLES = runpy.run_path(str(Path(__file__).parents[2] / "format/parquet/testdata/interop.py"))
+# A list of nulls is refused, since it would fix a type that can hold nothing.
+TYPED = [name for name in SAMPLES["ALL"] if name != "nulls"]
 Command = Callable[..., str]
 
 
@@ -72,14 +74,14 @@ def test_unusual_arrow_types_are_stored_as_go_reads_them(client: tamp.Client, co
 
 
 def test_every_type_survives_a_merge(client: tamp.Client, command: Command, table: str) -> None:
-    rows = SAMPLES["table"](200, SAMPLES["ALL"])
+    rows = SAMPLES["table"](200, TYPED)
     client.create_table(table, rows.select(["id"]).schema, sort_by=["id"], policy={"fan_in": 2})
     client.append(table, rows.slice(0, 100))
     client.append(table, rows.slice(100))
     # NaN is unequal to itself, so compare the text.
     assert repr(merged(client, table).to_pylist()) == repr(rows.sort_by("id").to_pylist())
     scanned = [json.loads(line) for line in command("scan", table).splitlines()]
-    for name in ["id", "u64", "i8", "bool", "str", "finite", "list", "lists", "bools", "nulls"]:
+    for name in ["id", "u64", "i8", "bool", "str", "finite", "list", "lists", "bools", "null"]:
         assert [row.get(name) for row in scanned] == rows.sort_by("id")[name].to_pylist()
 
 

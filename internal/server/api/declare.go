@@ -12,6 +12,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// untypedColumn is the type of a column that has had only nulls. A writer may give it a real one.
+const untypedColumn = "INT32/NULL"
+
 // mayAlter lets an admin make any change, and a writer only declare new columns of a Parquet table,
 // without which it could not append them. The request names the revision that was judged here.
 func (s *Service) mayAlter(ctx context.Context, req *tampv1.AlterTableRequest) error {
@@ -48,11 +51,11 @@ func onlyAddsColumns(from, to string) bool {
 	kept := 0
 	for name, value := range has {
 		text, isText := value.(string)
+		required := strings.HasSuffix(text, " NOT NULL") || strings.HasSuffix(text, " REPEATED")
 		if old, known := had[name]; known {
 			kept++
-			ok = ok && isText && old == text
+			ok = ok && isText && (old == text || old == untypedColumn && text != "" && !required)
 		} else {
-			required := strings.HasSuffix(text, " NOT NULL") || strings.HasSuffix(text, " REPEATED")
 			ok = ok && text != "" && (len(had) == 0 || !required)
 		}
 	}

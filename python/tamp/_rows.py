@@ -1,0 +1,56 @@
+"""Takes the caller's rows in, so that what is stored is what they held."""
+
+import sys
+from typing import Any
+
+import pyarrow as pa
+
+from ._columns import UNTYPED, Columns, holds, schema_of
+from ._errors import BadDataError
+
+
+def as_table(rows: Any) -> pa.Table:
+    """pandas holds an evenly spaced index as a range, which Arrow would keep only as metadata."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(rows, pandas.DataFrame):
+        # An index that repeats a column, as set_index(drop=False) makes, needs no second copy.
+        named = any(name is not None and name not in rows.columns for name in rows.index.names)
+        unnamed = all(name is None for name in rows.index.names)
+        return pa.Table.from_pandas(rows, preserve_index=True if named else None if unnamed else False)
+    table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        # The range cannot be made a column here, since the table may have been filtered or sorted since.
+        if isinstance(index, dict) and index["name"] is not None and index["name"] not in table.column_names:
+            raise BadDataError(
+                f"the index {index['name']!r} is only in the table's pandas metadata, and would be lost; "
+                "append the DataFrame itself, or convert it with preserve_index=True"
+            )
+    return table
+
+
+def fit_nulls(rows: pa.Table, declared: Columns) -> pa.Table:
+    """Gives the table's types to columns for which Arrow found no values, such as a list that is always empty."""
+    for i, field in enumerate(rows.schema):
+        known = declared.get(field.name, UNTYPED)
+        if not holds(field.type, pa.types.is_null) or (known == UNTYPED and field.type == pa.null()):
+            continue
+        if known == UNTYPED:
+            raise BadDataError(
+                f"column {field.name!r} is {field.type}, so a part of it could never hold a value; give it its type"
+            )
+        wanted = schema_of({field.name: known})[0]
+        if wanted.nullable and _fills_in(field.type, wanted.type):
+            rows = rows.set_column(i, wanted, rows[i].cast(wanted.type))
+    return rows
+
+
+def _fills_in(found: pa.DataType, wanted: pa.DataType) -> bool:
+    """Reports whether two types differ only where the first has no type, so that a cast changes no value."""
+    if pa.types.is_null(found) or found == wanted:
+        return True
+    if found.id != wanted.id or not 0 < found.num_fields == wanted.num_fields:
+        return False
+    pairs = [(found.field(i), wanted.field(i)) for i in range(found.num_fields)]
+    if pa.types.is_struct(found) and any(a.name != b.name for a, b in pairs):
+        return False
+    return all(_fills_in(a.type, b.type) for a, b in pairs)

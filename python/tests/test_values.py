@@ -1,0 +1,182 @@
+"""Readers give the values that were stored, and a writer stores the values that it was given."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import google_crc32c
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.fs
+import pyarrow.parquet as pq
+import pytest
+from test_types import SAMPLES, TYPED, merged
+
+import tamp
+
+Command = Callable[..., str]
+NAN = float("nan")
+
+
+def create(client: tamp.Client, table: str) -> None:
+    client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"], policy={"fan_in": 2})
+
+
+def read(client: tamp.Client, table: str) -> list[dict[str, Any]]:
+    with client.snapshot(table) as snapshot:
+        return list(snapshot.dataset().to_table().to_pylist())
+
+
+def test_a_filter_on_the_view_finds_what_it_finds_in_a_copy(client: tamp.Client, table: str) -> None:
+    rows = SAMPLES["table"](60, TYPED)
+    ticks = [1_700_000_000_000 + i * 1_000_000_007 for i in range(60)]
+    for unit in ("ms", "us", "ns"):
+        rows = rows.append_column(f"at_{unit}", pa.array(ticks, pa.timestamp(unit)))
+        rows = rows.append_column(f"utc_{unit}", pa.array(ticks, pa.timestamp(unit, "UTC")))
+    client.create_table(table, rows.select(["id"]).schema, sort_by=["id"])
+    client.append(table, rows)
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        db.sql(f"CREATE TABLE copy AS FROM {table}; CREATE TABLE few AS FROM copy LIMIT 5")
+        for name, kind, *_ in db.sql(f"DESCRIBE {table}").fetchall():
+            column = f'"{name}"'
+            queries = [f"WHERE {column} IS NULL", f"JOIN few USING ({column})"]
+            if kind[-1] != "]" and not kind.startswith(("STRUCT", "MAP")):
+                texts = db.sql(f"SELECT {column}::VARCHAR FROM copy WHERE {column} NOTNULL LIMIT 2").fetchall()
+                values = [f"'{text}'::{kind}" for (text,) in texts if "'" not in text and "\0" not in text]
+                if kind.startswith("TIMESTAMP") and kind != "TIMESTAMP_NS":
+                    values.append(f"({values[0]} + INTERVAL 1 MICROSECOND)")
+                queries += [f"WHERE {column} {test} {value}" for test in ("=", "<", ">=", "<>") for value in values]
+                queries += [f"WHERE {column} IN ({', '.join(values)})"] if values else []
+            for query in queries:
+                got, want = (db.sql(f"SELECT count(*) FROM {source} {query}").fetchall() for source in (table, "copy"))
+                assert got == want, query
+        for name in ("at_us", "utc_us", "utc_ms"):
+            plan = db.sql(f"EXPLAIN SELECT id FROM {table} WHERE {name} > '2020-01-01'").fetchall()[0][1]
+            assert "Filters" in plan, f"a range of {name} skips no row groups"
+
+
+@pytest.mark.parametrize("writer", ["python", "put"])
+def test_filters_find_nan(client: tamp.Client, command: Command, table: str, writer: str, tmp_path: Path) -> None:
+    create(client, table)
+    rows = pa.table({"k": [1, 2], "v": [3.0, NAN], "s": [{"f": 3.0}, {"f": NAN}]})
+    if writer == "python":
+        client.append(table, rows)
+    else:
+        pq.write_table(rows, tmp_path / "rows.parquet")
+        assert "Committed" in command("put", table, str(tmp_path / "rows.parquet"))
+    v = pc.field("v")
+    with client.snapshot(table) as snapshot:
+        dataset = snapshot.dataset()
+        for test in (v.is_nan(), v != 3, ~(v < 5), pc.field("s", "f") != 3, (v != 3) & (pc.field("k") > 0)):
+            assert dataset.to_table(["k"], test).to_pylist() == [{"k": 2}]
+            assert dataset.to_table({"twice": pc.field("k") * 2}, test).to_pylist() == [{"twice": 4}]
+            assert (
+                dataset.count_rows(test) == dataset.filter(test).count_rows() == dataset.head(5, filter=test).num_rows
+            )
+        assert dataset.filter(pc.field("k") == 1).count_rows(v != 3) == 0
+        if writer == "python":
+            assert pq.read_table(snapshot.files[0].path, filesystem=snapshot.filesystem, filters=v.is_nan()).num_rows
+
+
+def test_a_far_int96_date_does_not_wrap(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
+    create(client, table)
+    rows = pa.table({"k": [1, 2], "until": pa.array(["9999-12-31", "1600-01-02"]).cast(pa.timestamp("us"))})
+    pq.write_table(rows, tmp_path / "spark.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+    assert "Committed" in command("put", table, str(tmp_path / "spark.parquet"))
+    assert read(client, table) == rows.to_pylist()
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        assert db.sql(f"SELECT k FROM {table} WHERE until = '9999-12-31'").fetchall() == [(1,)]
+
+
+def test_a_name_that_differs_only_in_case_is_refused(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    client.append(table, pa.table({"k": [1], "host": ["a"]}))
+    with pytest.raises(tamp.BadDataError, match="'Host' differs only in case from 'host'"):
+        client.append(table, pa.table({"k": [2], "Host": ["b"]}))
+
+
+def test_a_table_that_has_both_names_gives_each_its_values(client: tamp.Client, table: str) -> None:
+    options = {"sort_by": ["k"], "columns": {"k": "INT64", "status": "INT64", "Status": "INT64"}}
+    spec = {"name": table, "format": "parquet", "merge_rule": 1, "format_options": json.dumps(options)}
+    client._nodes.call("POST", "/v1/tables", spec)
+    client.append(table, pa.table({"k": [1], "status": [200]}))
+    client.append(table, pa.table({"k": [2], "Status": [500]}))
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        assert db.sql(f"SELECT status, Status_1 FROM {table} ORDER BY k").fetchall() == [(200, None), (None, 500)]
+        assert db.sql(f"SELECT k FROM {table} WHERE Status_1 = 500").fetchall() == [(2,)]
+
+
+def test_nulls_do_not_fix_a_columns_type(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
+    create(client, table)
+    assert "failed" not in command("credential", "create", "nulls", "--role", "writer", "--out", str(tmp_path / "key"))
+    with tamp.Client(credential=tmp_path / "key") as writer:
+        writer.append(table, pa.table({"k": [1], "error": [None]}))
+        assert read(client, table) == [{"k": 1, "error": None}]
+        with pytest.raises(tamp.BadDataError, match="give it its type"):
+            writer.append(table, pa.table({"k": [2], "tags": [[]]}))
+        writer.append(table, pa.table({"k": [2], "error": ["timeout"], "tags": [["a"]]}))
+        writer.append(table, pa.table({"k": [None], "error": [None], "tags": [[]]}))
+    assert [tuple(row.values()) for row in read(client, table)] == [
+        (1, None, None),
+        (2, "timeout", ["a"]),
+        (None, None, []),
+    ]
+
+
+@pytest.mark.parametrize("ids", [[1, 2, 5], range(6, 9)], ids=["uneven", "even"])
+def test_a_named_index_is_stored(client: tamp.Client, table: str, ids: Any) -> None:
+    create(client, table)
+    frame = pd.DataFrame({"k": [1, 2, 3]}, index=pd.Index(ids, name="id"))
+    client.append(table, frame)
+    assert [row["id"] for row in read(client, table)] == list(ids)
+    if isinstance(ids, range):
+        with pytest.raises(tamp.BadDataError, match="preserve_index"):
+            client.append(table, pa.Table.from_pandas(frame))
+
+
+def test_an_append_hides_no_column_of_undeclared_files(client: tamp.Client, command: Command, table: str) -> None:
+    command("table", "create", table, "--format=parquet", '--format-options={"sort_by":["k"]}', "--fan-in=2")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(tamp.Client, "_declare", lambda *_: None)
+        client.append(table, pa.table({"k": [1], "old": ["x"]}))
+    assert read(client, table) == [{"k": 1, "old": "x"}]
+    with pytest.raises(tamp.BadDataError, match="'old' is INT64"):
+        client.append(table, pa.table({"k": [2], "old": [1]}))
+    client.append(table, pa.table({"k": [2]}))
+    assert merged(client, table).to_pylist() == [{"k": 1, "old": "x"}, {"k": 2, "old": None}]
+
+
+class Framing(pa.fs.FSSpecHandler):  # type: ignore[misc]
+    """A store that keeps an upload's framing as part of the object, or else keeps nothing."""
+
+    def __init__(self, extra: int | None) -> None:
+        self.extra, self.sink = extra, pa.BufferOutputStream()
+
+    def get_type_name(self) -> str:
+        return "framing"
+
+    def open_output_stream(self, path: str, metadata: object) -> pa.NativeFile:
+        return self.sink
+
+    def get_file_info(self, paths: list[str]) -> list[pa.fs.FileInfo]:
+        if self.extra is None:
+            return [pa.fs.FileInfo(paths[0], pa.fs.FileType.NotFound)]
+        return [pa.fs.FileInfo(paths[0], pa.fs.FileType.File, size=len(self.sink.getvalue()) + self.extra)]
+
+
+@pytest.mark.parametrize(("extra", "cause"), [(50, r"has \d+ bytes"), (None, "is not there")], ids=["framed", "lost"])
+def test_an_upload_is_checked_before_its_commit(client: tamp.Client, table: str, extra: int | None, cause: str) -> None:
+    create(client, table)
+    with tamp.Client(filesystem=pa.fs.PyFileSystem(Framing(extra))) as misled, pytest.raises(tamp.Error, match=cause):
+        misled.append(table, pa.table({"k": [1]}))
+    assert read(client, table) == []
+
+
+def test_a_file_declares_its_checksum(client: tamp.Client, command: Command, table: str) -> None:
+    create(client, table)
+    client.append(table, pa.table({"k": range(500_000)}))
+    with client.snapshot(table) as snapshot, snapshot.filesystem.open_input_file(snapshot.files[0].path) as stored:
+        want = google_crc32c.value(stored.read())
+    assert json.loads(command("files", table, "--json"))["files"][0]["checksum"] == want
