@@ -20,9 +20,6 @@ def _readable(field: pa.Field) -> pa.Field:
         kind = pa.float32()
     elif pa.types.is_decimal256(kind):
         kind = pa.string()
-    elif pa.types.is_timestamp(kind) and kind.tz and kind.unit == "ms":
-        # DuckDB shows it in microseconds anyway, and filters can then be handed on.
-        kind = pa.timestamp("us", kind.tz)
     elif pa.types.is_map(kind):
         kind = pa.map_(_readable(kind.key_field), _readable(kind.item_field))
     elif pa.types.is_struct(kind):

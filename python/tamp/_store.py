@@ -49,6 +49,9 @@ class Store:
         if not settings.get("endpoint"):
             raise Error('the cluster has no object store. See "tamp config"')
         self.bucket: str = settings["bucket"]
+        # pyarrow's client cannot send the header, so only a filesystem of the caller's can write to such a store.
+        encryption = settings.get("encryption", "")
+        self._unmet_encryption = encryption if filesystem is None and encryption != "none" else ""
         if filesystem is None:
             endpoint = urlsplit(settings["endpoint"])
             with _metadata_only_if_configured():
@@ -68,6 +71,11 @@ class Store:
 
         Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object.
         """
+        if self._unmet_encryption:
+            raise Error(
+                f"nothing was added: the cluster asks for {self._unmet_encryption} encryption on each upload, "
+                "which pyarrow's S3 client cannot request. Give Client a filesystem that does, such as s3fs's"
+            )
         path = f"{self.bucket}/{key}"
         try:
             with self.filesystem.open_output_stream(path, compression=None) as stream:

@@ -223,6 +223,12 @@ def test_the_region_comes_from_the_endpoint(host: str, region: str) -> None:
     assert _store._region_of(host) == region
 
 
+def test_no_upload_goes_without_the_encryption_that_the_cluster_asks_for() -> None:
+    store = _store.Store({"endpoint": "http://127.0.0.1:1", "bucket": "b", "region": "", "encryption": "aws:kms"})
+    with pytest.raises(tamp.Error, match="aws:kms encryption"):
+        store.put("key", pa.py_buffer(b"rows"))
+
+
 # os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.
 PROBE = """
 import os, sys, pyarrow as pa, tamp

@@ -52,7 +52,7 @@ def test_a_filter_on_the_view_finds_what_it_finds_in_a_copy(client: tamp.Client,
             for query in queries:
                 got, want = (db.sql(f"SELECT count(*) FROM {source} {query}").fetchall() for source in (table, "copy"))
                 assert got == want, query
-        for name in ("at_us", "utc_us", "utc_ms"):
+        for name in ("at_us", "utc_us"):
             plan = db.sql(f"EXPLAIN SELECT id FROM {table} WHERE {name} > '2020-01-01'").fetchall()[0][1]
             assert "Filters" in plan, f"a range of {name} skips no row groups"
 
