@@ -1,0 +1,92 @@
+package sstable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+// maxBlockBytes keeps one file from taking all of a worker's memory. Blocks are usually some kilobytes.
+const maxBlockBytes = 256 << 20
+
+var errMalformedBlock = errors.New("a block's entries are malformed")
+
+// A blockBuffer is the memory for reading one block at a time.
+type blockBuffer struct{ stored, plain []byte }
+
+func resized(buffer []byte, n int) []byte { return slices.Grow(buffer[:0], n)[:n] }
+
+// readBlock returns a block's contents, checked and decompressed. They last until the buffer is used again.
+func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) {
+	if at.Length > maxBlockBytes || at.Offset > uint64(t.size) || at.Offset+at.Length+block.TrailerLen > uint64(t.size) {
+		return nil, fmt.Errorf("it names a block of %d bytes at %d, which is too large or beyond its end", at.Length, at.Offset)
+	}
+	buffer.stored = resized(buffer.stored, int(at.Length)+block.TrailerLen)
+	if err := t.readAt(buffer.stored, int64(at.Offset)); err != nil {
+		return nil, err
+	}
+	if err := block.ValidateChecksum(t.checksum, buffer.stored, at); err != nil {
+		return nil, err
+	}
+	stored, method := buffer.stored[:at.Length], block.CompressionIndicator(buffer.stored[at.Length])
+	switch method {
+	case block.NoCompressionIndicator:
+		return stored, nil
+	case block.SnappyCompressionIndicator, block.ZstdCompressionIndicator, block.MinLZCompressionIndicator:
+	default:
+		return nil, unsupported("it uses compression method %d, and only Snappy, zstd and MinLZ can be read", method)
+	}
+	n, err := block.DecompressedLen(method, stored)
+	if err != nil {
+		return nil, err
+	}
+	if n < 0 || n > maxBlockBytes {
+		return nil, unsupported("it has a block of %d bytes, and the limit is %d", n, maxBlockBytes)
+	}
+	buffer.plain = resized(buffer.plain, n)
+	return buffer.plain, block.DecompressInto(method, stored, buffer.plain)
+}
+
+// blockEntries walks a block of rows from its start. Each entry has three lengths: of the part of its key
+// that it shares with the last, of the rest of its key, and of its value. The block ends with a list of
+// restart points, which only a search needs.
+type blockEntries struct {
+	rest       []byte
+	key, value []byte
+}
+
+func (e *blockEntries) reset(data []byte) error {
+	if len(data) < 4 {
+		return errMalformedBlock
+	}
+	restarts := int64(binary.LittleEndian.Uint32(data[len(data)-4:]))
+	end := int64(len(data)) - 4 - 4*restarts
+	if end < 0 {
+		return errMalformedBlock
+	}
+	e.rest, e.key = data[:end], e.key[:0]
+	return nil
+}
+
+func (e *blockEntries) more() bool { return len(e.rest) > 0 }
+
+func (e *blockEntries) next() error {
+	var lengths [3]uint64
+	rest := e.rest
+	for i := range lengths {
+		length, n := binary.Uvarint(rest)
+		if n <= 0 || length > maxBlockBytes {
+			return errMalformedBlock
+		}
+		lengths[i], rest = length, rest[n:]
+	}
+	shared, own, value := int(lengths[0]), int(lengths[1]), int(lengths[2])
+	if shared > len(e.key) || own+value > len(rest) {
+		return errMalformedBlock
+	}
+	e.key, e.value, e.rest = append(e.key[:shared], rest[:own]...), rest[own:own+value], rest[own+value:]
+	return nil
+}
