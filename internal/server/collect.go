@@ -30,6 +30,9 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 			collectors.Go(func() { backup.Run(ctx, n.Genesis(), id, hosted{n, service, id}, log.With("shard", id)) })
 		}
 	}
+	if n.Hosts(catalog.ClusterShard) {
+		collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
+	}
 	collectors.Wait()
 }
 

@@ -103,6 +103,7 @@ type Command struct {
 	//	*Command_DropTable
 	//	*Command_CancelJob
 	//	*Command_Configure
+	//	*Command_CopyCluster
 	//	*Command_Import
 	//	*Command_ReservePaths
 	//	*Command_ReleaseUnneeded
@@ -345,6 +346,15 @@ func (x *Command) GetConfigure() *v1.ConfigureRequest {
 	return nil
 }
 
+func (x *Command) GetCopyCluster() *ClusterRecord {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CopyCluster); ok {
+			return x.CopyCluster
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetImport() *v1.ImportRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Import); ok {
@@ -474,7 +484,13 @@ type Command_CancelJob struct {
 }
 
 type Command_Configure struct {
+	// Only to shard 0.
 	Configure *v1.ConfigureRequest `protobuf:"bytes,20,opt,name=configure,proto3,oneof"`
+}
+
+type Command_CopyCluster struct {
+	// What shard 0 has decided, for another shard to keep.
+	CopyCluster *ClusterRecord `protobuf:"bytes,60,opt,name=copy_cluster,json=copyCluster,proto3,oneof"`
 }
 
 type Command_Import struct {
@@ -534,6 +550,8 @@ func (*Command_DropTable) isCommand_Op() {}
 func (*Command_CancelJob) isCommand_Op() {}
 
 func (*Command_Configure) isCommand_Op() {}
+
+func (*Command_CopyCluster) isCommand_Op() {}
 
 func (*Command_Import) isCommand_Op() {}
 
@@ -1114,14 +1132,77 @@ func (x *ReservePaths) GetPaths() []string {
 	return nil
 }
 
+// What holds for the whole cluster. Shard 0 decides it, and the other shards keep copies.
+type ClusterRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Orders the records. It rises with each change, and does not go back in an override.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// What may be logged and stored.
+	Level         uint32       `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	Settings      *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterRecord) Reset() {
+	*x = ClusterRecord{}
+	mi := &file_internal_wire_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterRecord) ProtoMessage() {}
+
+func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
+func (*ClusterRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClusterRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetSettings() *v1.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xbf\v\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xfe\v\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1148,7 +1229,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"drop_table\x18\x12 \x01(\v2\x19.tamp.v1.DropTableRequestH\x00R\tdropTable\x12:\n" +
 	"\n" +
 	"cancel_job\x18\x13 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\tcancelJob\x129\n" +
-	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigure\x120\n" +
+	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigure\x12=\n" +
+	"\fcopy_cluster\x18< \x01(\v2\x18.tamp.wire.ClusterRecordH\x00R\vcopyCluster\x120\n" +
 	"\x06import\x18\x1e \x01(\v2\x16.tamp.v1.ImportRequestH\x00R\x06import\x12>\n" +
 	"\rreserve_paths\x18\x1f \x01(\v2\x17.tamp.wire.ReservePathsH\x00R\freservePaths\x12L\n" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
@@ -1197,7 +1279,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\":\n" +
 	"\fReservePaths\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"n\n" +
+	"\rClusterRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
+	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -1211,7 +1297,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -1223,62 +1309,66 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Collected)(nil),                  // 7: tamp.wire.Collected
 	(*Reincarnate)(nil),                // 8: tamp.wire.Reincarnate
 	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
-	(*v1.RenewRequest)(nil),            // 10: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 11: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 12: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 13: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
-	(*BackupStep)(nil),                 // 15: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 16: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 17: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 18: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 19: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 20: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 21: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 22: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 23: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 24: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 25: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 26: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 27: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 28: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 29: tamp.v1.PollRequest
+	(*ClusterRecord)(nil),              // 10: tamp.wire.ClusterRecord
+	(*v1.RenewRequest)(nil),            // 11: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 12: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 13: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 14: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 15: tamp.v1.DeclineRequest
+	(*BackupStep)(nil),                 // 16: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 17: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 18: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 19: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 20: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 21: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 22: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 23: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 24: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 25: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 26: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 27: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 28: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 29: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 30: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 31: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
 	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	10, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	11, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	12, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	13, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	14, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	11, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	12, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	13, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	14, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	15, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
 	3,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
 	4,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
 	5,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
 	6,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	7,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	8,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	15, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	16, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	17, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	18, // 16: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	19, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	20, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	21, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	22, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	23, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	24, // 22: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 23: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	25, // 24: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	26, // 25: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	27, // 26: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	28, // 27: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	29, // 28: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	17, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	18, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	19, // 16: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	20, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	21, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	22, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	23, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	24, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	10, // 22: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	25, // 23: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 24: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	26, // 25: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	27, // 26: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	28, // 27: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	29, // 28: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	30, // 29: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	31, // 30: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1309,6 +1399,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_DropTable)(nil),
 		(*Command_CancelJob)(nil),
 		(*Command_Configure)(nil),
+		(*Command_CopyCluster)(nil),
 		(*Command_Import)(nil),
 		(*Command_ReservePaths)(nil),
 		(*Command_ReleaseUnneeded)(nil),
@@ -1320,7 +1411,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

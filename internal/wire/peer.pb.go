@@ -419,7 +419,7 @@ type Outcome struct {
 	Refusal      *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Table        *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
 	Credential   *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
-	Settings     *v1.Settings   `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Cluster      *ClusterRecord `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
 	// Without its counters.
@@ -523,9 +523,9 @@ func (x *Outcome) GetCredential() *v1.Credential {
 	return nil
 }
 
-func (x *Outcome) GetSettings() *v1.Settings {
+func (x *Outcome) GetCluster() *ClusterRecord {
 	if x != nil {
-		return x.Settings
+		return x.Cluster
 	}
 	return nil
 }
@@ -562,7 +562,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc2\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc2\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -598,7 +598,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\rR\x04rate\x12\x16\n" +
-	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xec\x03\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xf1\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -610,8 +610,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05table\x18\b \x01(\v2\x0e.tamp.v1.TableR\x05table\x123\n" +
 	"\n" +
 	"credential\x18( \x01(\v2\x13.tamp.v1.CredentialR\n" +
-	"credential\x12-\n" +
-	"\bsettings\x18\t \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x18\n" +
+	"credential\x122\n" +
+	"\acluster\x18\t \x01(\v2\x18.tamp.wire.ClusterRecordR\acluster\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
 	"\x03job\x18\x1f \x01(\x04R\x03job\x12-\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
@@ -642,7 +642,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Refusal)(nil),    // 8: tamp.v1.Refusal
 	(*v1.Table)(nil),      // 9: tamp.v1.Table
 	(*v1.Credential)(nil), // 10: tamp.v1.Credential
-	(*v1.Settings)(nil),   // 11: tamp.v1.Settings
+	(*ClusterRecord)(nil), // 11: tamp.wire.ClusterRecord
 	(*BackupHold)(nil),    // 12: tamp.wire.BackupHold
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
@@ -655,7 +655,7 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	8,  // 6: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
 	9,  // 7: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
 	10, // 8: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	11, // 9: tamp.wire.Outcome.settings:type_name -> tamp.v1.Settings
+	11, // 9: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
 	12, // 10: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type

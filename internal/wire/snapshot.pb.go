@@ -79,21 +79,27 @@ type CatalogHeader struct {
 	Settings     *v1.Settings           `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Credentials  *v1.CredentialList     `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	TimeMs       int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	LastDueMs    int64                  `protobuf:"varint,5,opt,name=last_due_ms,json=lastDueMs,proto3" json:"last_due_ms,omitempty"`
-	LastJob      uint64                 `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
-	LastCounter  uint64                 `protobuf:"varint,7,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
-	Totals       *Totals                `protobuf:"bytes,8,opt,name=totals,proto3" json:"totals,omitempty"`
-	Tables       uint64                 `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
-	Jobs         uint64                 `protobuf:"varint,10,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	Leases       uint64                 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
-	VerdictPages uint64                 `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
+	// When files last became garbage.
+	LastRemovalMs int64   `protobuf:"varint,5,opt,name=last_removal_ms,json=lastRemovalMs,proto3" json:"last_removal_ms,omitempty"`
+	LastJob       uint64  `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
+	LastCounter   uint64  `protobuf:"varint,7,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
+	Totals        *Totals `protobuf:"bytes,8,opt,name=totals,proto3" json:"totals,omitempty"`
+	Tables        uint64  `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
+	Jobs          uint64  `protobuf:"varint,10,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	Leases        uint64  `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
+	VerdictPages  uint64  `protobuf:"varint,12,opt,name=verdict_pages,json=verdictPages,proto3" json:"verdict_pages,omitempty"`
 	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
 	LedgerPages uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
 	Backups     *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
 	// Runs name these by their places, from 1.
-	Builds        []string `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Builds []string `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
+	// The version of the cluster record that the settings came from.
+	ClusterVersion uint64 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The number of the last table made, and the highest id among the dropped tables that are forgotten.
+	LastTable      uint64 `protobuf:"varint,61,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
+	ForgottenTable uint64 `protobuf:"varint,62,opt,name=forgotten_table,json=forgottenTable,proto3" json:"forgotten_table,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogHeader) Reset() {
@@ -161,9 +167,9 @@ func (x *CatalogHeader) GetTimeMs() int64 {
 	return 0
 }
 
-func (x *CatalogHeader) GetLastDueMs() int64 {
+func (x *CatalogHeader) GetLastRemovalMs() int64 {
 	if x != nil {
-		return x.LastDueMs
+		return x.LastRemovalMs
 	}
 	return 0
 }
@@ -236,6 +242,27 @@ func (x *CatalogHeader) GetBuilds() []string {
 		return x.Builds
 	}
 	return nil
+}
+
+func (x *CatalogHeader) GetClusterVersion() uint64 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetLastTable() uint64 {
+	if x != nil {
+		return x.LastTable
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetForgottenTable() uint64 {
+	if x != nil {
+		return x.ForgottenTable
+	}
+	return 0
 }
 
 type Totals struct {
@@ -332,13 +359,19 @@ type TableHeader struct {
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
 	// How many KeptRuns end the table.
-	Kept          uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
-	Retention     *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
-	Forced        []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
-	LastAlter     uint64         `protobuf:"fixed64,13,opt,name=last_alter,json=lastAlter,proto3" json:"last_alter,omitempty"`
-	Exported      bool           `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
+	Retention *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	Forced    []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
+	// The fingerprints of the latest alterations, oldest first. Level 0 kept one.
+	RecentAlters []uint64 `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
+	Exported     bool     `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
+	Id           uint64   `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
+	// For a dropped table with nothing left: when it is forgotten.
+	ForgetMs int64 `protobuf:"varint,61,opt,name=forget_ms,json=forgetMs,proto3" json:"forget_ms,omitempty"`
+	// The revision at which the format options last changed, other than by added columns.
+	OptionsRevision uint64 `protobuf:"varint,62,opt,name=options_revision,json=optionsRevision,proto3" json:"options_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -483,11 +516,11 @@ func (x *TableHeader) GetForced() []*ForcedMerge {
 	return nil
 }
 
-func (x *TableHeader) GetLastAlter() uint64 {
+func (x *TableHeader) GetRecentAlters() []uint64 {
 	if x != nil {
-		return x.LastAlter
+		return x.RecentAlters
 	}
-	return 0
+	return nil
 }
 
 func (x *TableHeader) GetExported() bool {
@@ -495,6 +528,27 @@ func (x *TableHeader) GetExported() bool {
 		return x.Exported
 	}
 	return false
+}
+
+func (x *TableHeader) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TableHeader) GetForgetMs() int64 {
+	if x != nil {
+		return x.ForgetMs
+	}
+	return 0
+}
+
+func (x *TableHeader) GetOptionsRevision() uint64 {
+	if x != nil {
+		return x.OptionsRevision
+	}
+	return 0
 }
 
 // In these cells, the runs up to a position are merged without waiting.
@@ -551,9 +605,12 @@ func (x *ForcedMerge) GetThrough() uint64 {
 }
 
 type Producer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// What its first and its latest commit held. Unset if that was at level 0, or before an import.
+	First         *CommitSummary `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Latest        *CommitSummary `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +659,80 @@ func (x *Producer) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Producer) GetFirst() *CommitSummary {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Producer) GetLatest() *CommitSummary {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+type CommitSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Digest        *uint64                `protobuf:"fixed64,2,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	ColumnDigest  *uint64                `protobuf:"fixed64,3,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitSummary) Reset() {
+	*x = CommitSummary{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitSummary) ProtoMessage() {}
+
+func (x *CommitSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitSummary.ProtoReflect.Descriptor instead.
+func (*CommitSummary) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitSummary) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *CommitSummary) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
+}
+
+func (x *CommitSummary) GetColumnDigest() uint64 {
+	if x != nil && x.ColumnDigest != nil {
+		return *x.ColumnDigest
+	}
+	return 0
+}
+
 type HeldGarbage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -612,7 +743,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +755,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +768,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -672,7 +803,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +815,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +828,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -793,7 +924,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +936,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +949,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -896,7 +1027,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1039,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1052,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -966,7 +1097,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1109,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1122,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1090,7 +1221,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1233,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1246,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1143,14 +1274,14 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa7\x04\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa0\x05\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
 	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x129\n" +
 	"\vcredentials\x18( \x01(\v2\x17.tamp.v1.CredentialListR\vcredentials\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1e\n" +
-	"\vlast_due_ms\x18\x05 \x01(\x03R\tlastDueMs\x12\x19\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12&\n" +
+	"\x0flast_removal_ms\x18\x05 \x01(\x03R\rlastRemovalMs\x12\x19\n" +
 	"\blast_job\x18\x06 \x01(\x04R\alastJob\x12!\n" +
 	"\flast_counter\x18\a \x01(\x04R\vlastCounter\x12)\n" +
 	"\x06totals\x18\b \x01(\v2\x11.tamp.wire.TotalsR\x06totals\x12\x16\n" +
@@ -1161,13 +1292,17 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
 	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
 	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12\x16\n" +
-	"\x06builds\x183 \x03(\tR\x06builds\"\xc5\x01\n" +
+	"\x06builds\x183 \x03(\tR\x06builds\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\x04R\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"last_table\x18= \x01(\x04R\tlastTable\x12'\n" +
+	"\x0fforgotten_table\x18> \x01(\x04R\x0eforgottenTable\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x87\x05\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe5\x05\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1185,16 +1320,26 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
-	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12\x1d\n" +
-	"\n" +
-	"last_alter\x18\r \x01(\x06R\tlastAlter\x12\x1a\n" +
-	"\bexported\x18\x0e \x01(\bR\bexported\"M\n" +
+	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
+	"\rrecent_alters\x18\r \x03(\x06R\frecentAlters\x12\x1a\n" +
+	"\bexported\x18\x0e \x01(\bR\bexported\x12\x0e\n" +
+	"\x02id\x18< \x01(\x04R\x02id\x12\x1b\n" +
+	"\tforget_ms\x18= \x01(\x03R\bforgetMs\x12)\n" +
+	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\"M\n" +
 	"\vForcedMerge\x12$\n" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\":\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x9c\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"=\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
+	"\x05first\x18\x03 \x01(\v2\x18.tamp.wire.CommitSummaryR\x05first\x120\n" +
+	"\x06latest\x18\x04 \x01(\v2\x18.tamp.wire.CommitSummaryR\x06latest\"\x87\x01\n" +
+	"\rCommitSummary\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1b\n" +
+	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12(\n" +
+	"\rcolumn_digest\x18\x03 \x01(\x06H\x01R\fcolumnDigest\x88\x01\x01B\t\n" +
+	"\a_digestB\x10\n" +
+	"\x0e_column_digest\"=\n" +
 	"\vHeldGarbage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xac\x02\n" +
@@ -1264,7 +1409,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1272,40 +1417,43 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*TableHeader)(nil),       // 3: tamp.wire.TableHeader
 	(*ForcedMerge)(nil),       // 4: tamp.wire.ForcedMerge
 	(*Producer)(nil),          // 5: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 6: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 7: tamp.wire.SavedJob
-	(*Trouble)(nil),           // 8: tamp.wire.Trouble
-	(*Blame)(nil),             // 9: tamp.wire.Blame
-	(*SavedLease)(nil),        // 10: tamp.wire.SavedLease
-	(*SavedVerdicts)(nil),     // 11: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 12: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 13: tamp.v1.CredentialList
-	(*Backups)(nil),           // 14: tamp.wire.Backups
-	(*v1.TableSpec)(nil),      // 15: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 16: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 17: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 18: tamp.v1.ReleaseCause
+	(*CommitSummary)(nil),     // 6: tamp.wire.CommitSummary
+	(*HeldGarbage)(nil),       // 7: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 8: tamp.wire.SavedJob
+	(*Trouble)(nil),           // 9: tamp.wire.Trouble
+	(*Blame)(nil),             // 10: tamp.wire.Blame
+	(*SavedLease)(nil),        // 11: tamp.wire.SavedLease
+	(*SavedVerdicts)(nil),     // 12: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 13: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 14: tamp.v1.CredentialList
+	(*Backups)(nil),           // 15: tamp.wire.Backups
+	(*v1.TableSpec)(nil),      // 16: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 17: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 18: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 19: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	12, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	13, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	13, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	14, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	14, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	15, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	15, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	16, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
 	5,  // 5: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	6,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	16, // 7: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	7,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	17, // 7: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
 	4,  // 8: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	17, // 9: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	8,  // 10: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	18, // 11: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	9,  // 12: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 13: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 9: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	6,  // 10: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	6,  // 11: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	9,  // 12: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	19, // 13: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	10, // 14: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 15: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1314,13 +1462,14 @@ func file_internal_wire_snapshot_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_snapshot_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,10 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -46,17 +44,6 @@ func overlay[M any, P interface {
 	return out
 }
 
-// createUnlessDropped keeps a request that was made before a drop from taking effect after it.
-func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
-	name := req.GetSpec().GetName()
-	if id := c.droppedIDs[name]; req.DroppedId != nil && req.GetDroppedId() != id && c.byName[name] == nil {
-		outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
-		outcome.Refusal.DroppedId = id
-		return outcome
-	}
-	return c.createTable(req.GetSpec())
-}
-
 func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	t := c.byName[spec.GetName()]
@@ -90,49 +77,6 @@ func (c *Catalog) tableChanged(t *Table) {
 	}
 }
 
-// dropTable leaves a record, so that the table's garbage and orphans are still collected.
-// Pins stay open.
-func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
-	t := c.tables[req.GetId()]
-	if t == nil || t.spec.GetName() != req.GetTable() {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
-	}
-	outcome := &wire.Outcome{Table: t.Info()}
-	if t.dropped {
-		return outcome
-	}
-	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
-	if t.deletingPaused {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
-			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
-	}
-	for _, j := range jobsOf(t) {
-		c.cancel(j)
-	}
-	ingest := func(l *lease) bool { return l.table == t && l.kind == wire.LeaseKind_LEASE_KIND_INGEST }
-	for _, l := range c.leasesWhere(ingest) {
-		c.closeLease(l, lateVerdict)
-	}
-	t.runs.pages.Scan(func(p page) bool {
-		c.discard(t, c.leaving(p.data), Place{}, origin{})
-		return true
-	})
-	c.raiseVersion(t)
-	t.history.wake()
-	t.dropped = true
-	t.runs, t.producers = newRunList(), btree.NewMap[string, uint64](0)
-	c.setSize(t, size{}, 0)
-	delete(c.byName, req.GetTable())
-	c.droppedIDs[req.GetTable()] = t.table
-	t.forced = nil
-	c.setRetention(t, nil)
-	if c.formats[t.spec.GetFormat()]--; c.formats[t.spec.GetFormat()] == 0 {
-		delete(c.formats, t.spec.GetFormat())
-	}
-	c.tableChanged(t)
-	return outcome
-}
-
 func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 	t := c.byName[req.GetTable()]
 	if t == nil {
@@ -146,39 +90,6 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 	}
 	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND,
 		"table %q has no job %d: it may have ended", req.GetTable(), req.GetJob())
-}
-
-// A revision further ahead than this is made up, and could use up the numbers.
-const maxMissedRevisions = 1 << 20
-
-// ChangesSettings reports whether a request to configure is more than a read.
-func ChangesSettings(changes *tampv1.Settings) bool {
-	return changes.SizeVT() > (&tampv1.Settings{Revision: changes.GetRevision()}).SizeVT()
-}
-
-func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
-	next := overlay(c.settings, changes)
-	next.Blocked = cmp.Or(changes.GetBlocked(), c.settings.GetBlocked()) // An overlay would join the lists.
-	// Every stored path rests on these. The endpoint may move.
-	if next.GetRoot() != c.settings.GetRoot() || next.GetStore().GetBucket() != c.settings.GetStore().GetBucket() ||
-		(next.GetStore().GetEndpoint() == "") != (c.settings.GetStore().GetEndpoint() == "") {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"the root, the bucket and whether there is a store are fixed at init")
-	}
-	// A shard that missed a change is behind what the caller saw, and catches up here.
-	seen, revision := cmp.Or(changes.GetRevision(), c.settings.GetRevision()), c.settings.GetRevision()
-	next.Revision = revision
-	current := revision <= seen && seen-revision < maxMissedRevisions
-	if !ChangesSettings(changes) || (!current && proto.Equal(next, c.settings)) {
-		return &wire.Outcome{Settings: c.settings}
-	}
-	if !current {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"the settings are at revision %d, not %d: look at them again, and repeat the change if it is still wanted", revision, seen)
-	}
-	next.Revision = seen + 1
-	c.settings = next
-	return &wire.Outcome{Settings: next}
 }
 
 // reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and

@@ -16,6 +16,7 @@ import (
 const (
 	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
 	maxForcedMerges = 64
+	maxRecentAlters = 8
 	offerStepRuns   = 1024
 	// A thousand years.
 	maxRetentionSeconds = 1000 * 366 * 24 * 3600
@@ -61,8 +62,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
 	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
-		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported
-		if asAsked && (fingerprint == t.lastAlter || (!removesRows(req) && req.GetMerge() == nil)) {
+		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
+			(req.GetRetention() == nil || (req.GetId() == t.table && proto.Equal(req.GetRetention(), t.retention)))
+		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info()}
 		}
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
@@ -75,6 +77,10 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
+	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {
+		return refusal
+	}
+	routine := t.onlyMovesCutoff(req)
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
 		if answer := c.removeFile(t, req.GetRemove()); answer != nil {
@@ -89,7 +95,11 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	c.touch(t)
 	t.revision++
-	t.spec, t.lastAlter = spec, fingerprint
+	c.noteOptions(t, spec.GetFormatOptions())
+	t.spec = spec
+	if !routine {
+		t.rememberAlter(fingerprint)
+	}
 	if req.GetPolicy() != nil {
 		size, pairs := t.measure()
 		c.setSize(t, size, pairs)
@@ -106,6 +116,23 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		c.offer(t, req.GetMerge())
 	}
 	return &wire.Outcome{Table: t.Info()}
+}
+
+// rememberAlter lets a retry hear that its request was carried out, even after a few later ones.
+func (t *tableState) rememberAlter(fingerprint uint64) {
+	kept := t.recentAlters[max(0, len(t.recentAlters)+1-maxRecentAlters):]
+	t.recentAlters = append(slices.Clip(kept), fingerprint)
+}
+
+// onlyMovesCutoff reports whether a request is one of those that the leader makes as time passes. They are
+// too many to remember.
+func (t *tableState) onlyMovesCutoff(req *tampv1.AlterTableRequest) bool {
+	if t.retention == nil || req.GetRetention() == nil {
+		return false
+	}
+	moved := clone(t.retention)
+	moved.Cutoff = req.GetRetention().GetCutoff()
+	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: t.table, Revision: t.revision, Retention: moved})
 }
 
 // offer has the observer look at some cells' runs again.

@@ -38,11 +38,17 @@ type Catalog struct {
 	// The last is the current one.
 	incarnations []uint32
 	settings     *tampv1.Settings
-	credentials  *tampv1.CredentialList
-	timeMs       int64
+	// The version of the cluster record that the settings came from.
+	clusterVersion uint64
+	credentials    *tampv1.CredentialList
+	timeMs         int64
+	// When files last became garbage.
+	lastRemovalMs int64
 	// The last number issued of each kind.
 	lastTable, lastJob, lastCounter uint64
 	totals                          *wire.Totals
+	// The highest id among the dropped tables that are forgotten.
+	forgottenTable uint64
 
 	tables   map[uint64]*Table // Dropped ones too.
 	byName   map[string]*Table
@@ -55,11 +61,12 @@ type Catalog struct {
 
 	// The rest is derived.
 	gauges         gauges
-	formats        map[string]int    // How many tables have each.
-	droppedIDs     map[string]uint64 // The last dropped table of each name.
-	dueGarbage     *btree.BTreeG[garbageHead]
-	blockedGarbage *btree.BTreeG[garbageHead] // Taken out of dueGarbage until a pause or a pin ends.
-	lastDueMs      int64
+	tablesInOrder  btree.Map[uint64, *Table]
+	spent          *btree.BTreeG[timedTable] // Dropped tables with nothing left, by when they are forgotten.
+	formats        map[string]int            // How many tables have each.
+	droppedIDs     map[string]uint64         // The last dropped table of each name.
+	dueGarbage     *btree.BTreeG[timedTable]
+	blockedGarbage *btree.BTreeG[timedTable] // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Map[uint64, *Table] // Tables with held garbage.
 	shelving       btree.Map[uint64, *Table] // Tables with unneeded objects.
 	retaining      btree.Map[uint64, *Table] // Tables with a retention.
@@ -89,6 +96,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
 		settings:       overlay(defaultSettings, settings),
+		clusterVersion: 1,
 		totals:         &wire.Totals{},
 		tables:         map[uint64]*Table{},
 		byName:         map[string]*Table{},
@@ -97,8 +105,9 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		leases:         newLeaseSet(),
 		waiting:        map[uint64]*Job{},
 		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
-		dueGarbage:     btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
-		blockedGarbage: btree.NewBTreeGOptions(garbageHead.less, btree.Options{NoLocks: true}),
+		dueGarbage:     btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
+		blockedGarbage: btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
+		spent:          btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
 		observer:       nobody{},
 		backups:        backups{Backups: &wire.Backups{}},
 	}
@@ -118,6 +127,7 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.timeMs = max(c.timeMs, e.GetTimeMs())
 	c.verdicts.forget(c.timeMs - int64(c.settings.GetVerdictMemoryMs()))
 	c.followed.forget(c.timeMs)
+	c.forgetSpentTables()
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)
@@ -183,6 +193,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.releaseUnneeded(op.ReleaseUnneeded)
 	case *wire.Command_SubmitJob:
 		return c.submitJob(op.SubmitJob)
+	case *wire.Command_CopyCluster:
+		return c.copyCluster(op.CopyCluster)
 	case *wire.Command_Configure:
 		return c.configure(op.Configure.GetSettings())
 	}
@@ -197,7 +209,9 @@ func (c *Catalog) Shard() uint32 { return c.shard }
 func (c *Catalog) TimeMs() int64 { return c.timeMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
-func (c *Catalog) HasDeadline() bool { return c.OpenLeases() > 0 || c.lastDueMs > c.timeMs }
+func (c *Catalog) HasDeadline() bool {
+	return c.OpenLeases() > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
+}
 
 // Incarnation returns the current incarnation.
 func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnations)-1] }
@@ -214,11 +228,7 @@ func (c *Catalog) TableByID(id uint64) *Table { return c.tables[id] }
 // TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
 func (c *Catalog) TablesAfter(id uint64) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		for n := id>>shardBits + 1; n <= c.lastTable; n++ {
-			if !yield(c.tables[c.tableID(n)]) {
-				return
-			}
-		}
+		c.tablesInOrder.Ascend(id+1, func(_ uint64, t *Table) bool { return yield(t) })
 	}
 }
 

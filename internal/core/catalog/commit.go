@@ -38,64 +38,6 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_COMMITTED, l.table.version, "")
 }
 
-func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Outcome {
-	t, packed, producer := l.table, req.GetRuns(), req.GetProducer()
-	for run := range eachRun(packed) {
-		if run.Bytes == 0 {
-			return invalid("a run has no files")
-		}
-		// A replayed step is a duplicate, even if its windows have expired since.
-		if reason := t.expired(run.Window); reason != "" && (producer == "" || req.GetSequence() > t.Sequence(producer)) {
-			return c.refuseForGood(l, req, invalid("%s", reason))
-		}
-	}
-	if dropped(req.GetDrops()) {
-		return invalid("an ingest has no inputs, so it can drop no rows")
-	}
-	if producer != "" {
-		switch last := t.Sequence(producer); {
-		case req.GetSequence() <= last:
-			c.closeLease(l, duplicateVerdict)
-			return duplicateVerdict.outcome()
-		case req.GetSequence() > last+1:
-			return c.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", producer, last, last+1, req.GetSequence()))
-		case last == 0 && t.producers.Len() >= maxProducers:
-			return invalid("the table already has %d producers, which is the limit: reuse their names", maxProducers)
-		}
-	}
-	if fault := l.checkRefused(req); fault != nil {
-		return fault
-	}
-	if producer != "" {
-		c.touch(t)
-		t.producers.Set(producer, req.GetSequence())
-	}
-	c.addRuns(t, packed, from)
-	return nil
-}
-
-// addRuns makes each packed run in turn the newest of its cell.
-func (c *Catalog) addRuns(t *Table, packed string, from origin) {
-	before := t.size.bytes
-	var s Span
-	c.buf = c.buf[:0]
-	for run := range eachRun(packed) {
-		if len(c.buf) > 0 && run.Cell != s.Cell {
-			c.replaceRuns(t, s, size{}, c.buf)
-			c.buf = c.buf[:0]
-		}
-		if t.lastPosition++; len(c.buf) == 0 {
-			s = Span{Cell: run.Cell, First: t.lastPosition}
-		}
-		s.Last = t.lastPosition
-		c.buf = appendPlaced(c.buf, run, s.last(), from, noBuild)
-	}
-	if len(c.buf) > 0 {
-		c.replaceRuns(t, s, size{}, c.buf)
-	}
-	c.totals.IngestedBytes += t.size.bytes - before
-}
-
 func dropped(d *tampv1.Drops) bool {
 	return d.GetOverwritten() != 0 || d.GetTombstones() != 0 || d.GetDigest() != 0 || d.GetColumnDigest() != 0
 }

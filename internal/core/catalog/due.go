@@ -10,10 +10,11 @@ import (
 
 // Garbage is a table's view for the collector. What it yields is never needed again, however long
 // the collector takes to act: time only rises, and a new pin covers only files that are still live.
+// Only an operator takes it back, by a pause or a longer delay, and those hold from the collector's next view on.
 type Garbage struct {
 	image       *Image
 	incarnation uint32
-	timeMs      int64
+	dueBeforeMs int64
 	oldestPin   uint64
 }
 
@@ -28,7 +29,7 @@ type Removal struct {
 }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	g := &Garbage{image: t.Image(), incarnation: c.Incarnation(), timeMs: c.timeMs, oldestPin: math.MaxUint64}
+	g := &Garbage{image: t.Image(), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
 		g.oldestPin = pin
 	}
@@ -39,9 +40,9 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
 func (c *Catalog) DueGarbage(limit int) []*Garbage {
 	var due []*Garbage
-	var blocked []garbageHead
-	c.dueGarbage.Scan(func(head garbageHead) bool {
-		if head.dueMs > c.timeMs {
+	var blocked []timedTable
+	c.dueGarbage.Scan(func(head timedTable) bool {
+		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
 		if t := c.tables[head.table]; t.garbageBlocked() {
@@ -78,9 +79,9 @@ func (c *Catalog) unblockGarbage(t *Table) {
 
 // garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
 func (c *Catalog) garbageOverdueMs() (overdue uint64) {
-	for _, heads := range []*btree.BTreeG[garbageHead]{c.dueGarbage, c.blockedGarbage} {
-		if oldest, ok := heads.Min(); ok && oldest.dueMs <= c.timeMs {
-			overdue = max(overdue, 1, uint64(c.timeMs-oldest.dueMs))
+	for _, heads := range []*btree.BTreeG[timedTable]{c.dueGarbage, c.blockedGarbage} {
+		if oldest, ok := heads.Min(); ok && oldest.timeMs <= c.dueBeforeMs() {
+			overdue = max(overdue, 1, uint64(c.dueBeforeMs()-oldest.timeMs))
 		}
 	}
 	return overdue
@@ -106,7 +107,9 @@ func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
-func (g *Garbage) ripe(r garbageRecord) bool { return r.dueMs <= g.timeMs && r.stamp < g.oldestPin }
+func (g *Garbage) ripe(r garbageRecord) bool {
+	return r.removedMs <= g.dueBeforeMs && r.stamp < g.oldestPin
+}
 
 // Due yields, in order, the removals whose delay has passed and that no pin holds.
 func (g *Garbage) Due(yield func(Removal) bool) {

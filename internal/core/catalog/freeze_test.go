@@ -48,7 +48,7 @@ func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	churn(t, c, 1)
 	pin := applyOne(c, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}).GetLease().GetToken()
 	churn(t, c, 2)
-	c.Apply(&wire.Entry{TimeMs: c.lastDueMs + 5})
+	c.Apply(&wire.Entry{TimeMs: c.lastRemovalMs + c.timeMs - c.dueBeforeMs() + 5})
 	expect := func(when string, due int) {
 		t.Helper()
 		if got := len(c.DueGarbage(10)); got != due || c.dueGarbage.Len() != due || c.garbageOverdueMs() != 5 || c.Check() != nil {

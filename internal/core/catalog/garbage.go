@@ -8,21 +8,21 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A garbageHead orders tables by when their oldest garbage is due.
-type garbageHead struct {
-	dueMs int64
-	table uint64
+// A timedTable orders tables by a time, such as that of their oldest garbage.
+type timedTable struct {
+	timeMs int64
+	table  uint64
 }
 
-func (a garbageHead) less(b garbageHead) bool {
-	return a.dueMs < b.dueMs || (a.dueMs == b.dueMs && a.table < b.table)
+func (a timedTable) less(b timedTable) bool {
+	return a.timeMs < b.timeMs || (a.timeMs == b.timeMs && a.table < b.table)
 }
 
-func (t *tableState) garbageHead() (garbageHead, bool) {
+func (t *tableState) garbageHead() (timedTable, bool) {
 	for _, body := range t.garbage.records {
-		return garbageHead{parseGarbage(body).dueMs, t.table}, true
+		return timedTable{parseGarbage(body).removedMs, t.table}, true
 	}
-	return garbageHead{}, false
+	return timedTable{}, false
 }
 
 // indexGarbage enters a table in the catalog's indexes of garbage.
@@ -78,14 +78,16 @@ func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin
 	}
 }
 
-// A reader may list removed files until this entry is applied, which can be after its time.
-func (c *Catalog) garbageDueMs() int64 {
-	return c.timeMs + MaxClockLeadMs + int64(c.settings.GetDeleteDelayMs())
+// dueBeforeMs returns the latest time of removal whose garbage is due. The delay is the one now set, so a change
+// also applies to garbage that is already waiting. A reader may list removed files until the entry that removes
+// them is applied, which can be MaxClockLeadMs after that entry's time.
+func (c *Catalog) dueBeforeMs() int64 {
+	return c.timeMs - MaxClockLeadMs - int64(c.settings.GetDeleteDelayMs())
 }
 
 // beginGarbage returns a record without its files.
 func (c *Catalog) beginGarbage(output Place, from origin) []byte {
-	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.garbageDueMs()), c.lastCounter)
+	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), c.lastCounter)
 	return appendOrigin(appendPlace(b, output), from)
 }
 
@@ -95,15 +97,15 @@ func (c *Catalog) endGarbage(t *Table, record []byte) {
 	if t.garbage.last == t.garbage.collected+1 {
 		c.indexGarbage(t)
 	}
-	c.lastDueMs = max(c.lastDueMs, c.garbageDueMs())
+	c.lastRemovalMs = c.timeMs
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	t := c.tables[req.GetTable()]
-	if t == nil {
+	if t == nil && !c.forgotten(req.GetTable()) {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
-	if req.GetIncarnation() != c.Incarnation() {
+	if t == nil || req.GetIncarnation() != c.Incarnation() {
 		return &wire.Outcome{}
 	}
 	c.touch(t)
@@ -135,5 +137,6 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	c.gauges.garbage += int64(g.files - files)
 	c.gauges.held += int64(g.heldFiles - heldFiles)
 	c.indexGarbage(t)
+	c.noteIfSpent(t)
 	return &wire.Outcome{}
 }

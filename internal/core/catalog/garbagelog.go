@@ -12,7 +12,7 @@ const garbageChunkBytes = 64 << 10
 // A garbageLog holds a table's replaced files until they are deleted. It has a packed record for
 // each removal, in order:
 //
-//	length, due time, stamp, output's place, output's origin, then for each file: origin, name
+//	length, time of removal, stamp, output's place, output's origin, then for each file: origin, name
 //
 // Images share its slices, so they are only appended to or replaced.
 type garbageLog struct {
@@ -27,7 +27,7 @@ type garbageLog struct {
 }
 
 type garbageRecord struct {
-	dueMs int64
+	removedMs int64
 	// The last token issued before the removal. A pin up to this one may have listed the files.
 	stamp  uint64
 	output Place
@@ -37,7 +37,7 @@ type garbageRecord struct {
 
 func parseGarbage(body string) garbageRecord {
 	r := reader{s: body}
-	g := garbageRecord{dueMs: r.varint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
+	g := garbageRecord{removedMs: r.varint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
 	g.names = r.rest()
 	return g
 }

@@ -122,6 +122,9 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if reason := t.expired(run.GetWindow()); reason != "" && !outcome.Present[i] {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
+		if !outcome.Present[i] && t.exported {
+			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
+		}
 		if !outcome.Present[i] && t.lastPosition != t.importedRuns {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())

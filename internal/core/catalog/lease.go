@@ -112,6 +112,7 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		l.table.pins.Delete(l.counter)
 		c.unblockGarbage(l.table)
+		c.noteIfSpent(l.table)
 	} else if v.end() != endCommitted {
 		c.suspects.Insert(l.table.table)
 	}
@@ -174,9 +175,8 @@ func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wi
 	if t == nil {
 		return noTable(name)
 	}
-	if t.importing && kind == wire.LeaseKind_LEASE_KIND_INGEST {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"table %q is part-way through an import, whose older rows would hide this write: let the import finish, or run it again", name)
+	if reason := t.noWrites(); reason != "" && kind == wire.LeaseKind_LEASE_KIND_INGEST {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
 	return c.openLease(&lease{kind: kind, table: t, owner: owner})
 }

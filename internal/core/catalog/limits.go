@@ -88,6 +88,8 @@ func Check(cmd *wire.Command) error {
 		return nil
 	case *wire.Command_SubmitJob:
 		return checkSubmission(op.SubmitJob)
+	case *wire.Command_CopyCluster:
+		return checkCluster(op.CopyCluster)
 	case *wire.Command_Configure:
 		return CheckSettings(op.Configure.GetSettings())
 	}

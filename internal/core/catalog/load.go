@@ -30,10 +30,12 @@ func Load(from io.Reader) (*Catalog, error) {
 	if r.message(h); len(h.GetIncarnations()) == 0 || h.GetShard() >= MaxShards {
 		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
 	}
+	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
+	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), h.GetForgottenTable()
 	c.credentials = h.GetCredentials()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
-	c.timeMs, c.lastDueMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastDueMs(), h.GetLastJob(), h.GetLastCounter()
+	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
@@ -50,6 +52,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	if _, err := r.in.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
+	r.finishUpgrade(c)
 	slices.SortStableFunc(c.verdicts.full, func(a, b uint64) int {
 		return cmp.Compare(c.verdicts.pages[a].closedMs, c.verdicts.pages[b].closedMs)
 	})
@@ -62,12 +65,18 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	if err := checkSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
-	c.lastTable++
-	t := c.addTable(c.tableID(c.lastTable), h.GetSpec())
+	r.upgradeTable(c, h)
+	if last, _, _ := c.tablesInOrder.Max(); h.GetId() <= last || h.GetId() > c.tableID(c.lastTable) {
+		return fmt.Errorf("table %d is out of order", h.GetId())
+	}
+	t := c.addTable(h.GetId(), h.GetSpec())
 	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
-	t.forced, t.lastAlter = h.GetForced(), h.GetLastAlter()
+	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
+	if t.forgetMs = h.GetForgetMs(); t.forgetMs != 0 {
+		c.spent.Set(timedTable{t.forgetMs, t.table})
+	}
 	c.setRetention(t, h.GetRetention())
 	if t.dropped {
 		c.droppedIDs[t.spec.GetName()] = t.table
@@ -75,7 +84,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		c.name(t)
 	}
 	for _, p := range h.GetProducers() {
-		t.producers.Set(p.GetName(), p.GetSequence())
+		t.producers.Set(p.GetName(), loadProducer(p))
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
 		packed := r.runs(string(data))
@@ -91,7 +100,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	g.collected, g.last, g.held = h.GetCollected(), h.GetCollected(), h.GetHeld()
 	c.buf = c.buf[:0]
 	for body := r.item(); len(body) > 0; body = r.item() {
-		if g.last++; len(c.buf)+len(body) > garbageChunkBytes && len(c.buf) > 0 {
+		body = r.upgradeGarbage(c, body)
+		g.last++
+		if len(c.buf)+len(body) > garbageChunkBytes && len(c.buf) > 0 {
 			g.chunks, c.buf = append(g.chunks, string(c.buf)), c.buf[:0]
 		}
 		c.buf = appendString(c.buf, body)

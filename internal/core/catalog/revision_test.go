@@ -25,8 +25,14 @@ func TestADelayedAlterCannotUndoALaterOne(t *testing.T) {
 		t.Errorf("a prompt retry got %v", retry)
 	}
 	pauseDeleting(resumed, true)
+	if delayed := pauseDeleting(created, false); delayed.GetRefusal() != nil {
+		t.Errorf("a delayed retry of a change that was made got %v", delayed)
+	}
+	for range 8 {
+		pauseDeleting(c.Table("t").Info(), true)
+	}
 	if delayed := pauseDeleting(created, false); delayed.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
-		t.Errorf("a delayed retry got %v", delayed)
+		t.Errorf("a retry that is too old to recognize got %v", delayed)
 	}
 	if !c.Table("t").Info().GetDeletingPaused() {
 		t.Error("a delayed retry resumed deleting")

@@ -61,6 +61,11 @@ func TestScripts(t *testing.T) {
 				}
 			case "orphans":
 				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
+			case "tables":
+				for table := range c.TablesAfter(0) {
+					fmt.Fprintf(&out, "table %d %q, dropped: %v\n", table.ID(), table.Spec().GetName(), table.Dropped())
+				}
+				fmt.Fprintln(&out, "waits for the clock:", c.HasDeadline())
 			case "jobs":
 				jobs, _ := c.Jobs(nil, nil, 10)
 				for j := range jobs {
@@ -118,6 +123,9 @@ func describe(o *wire.Outcome) string {
 			lease.GetJob().GetId(), lease.GetJob().GetAttempt(), len(Unpack(o.GetPackedInputs(), "", 0)), lease.GetJob().GetMayDropTombstones())
 	case lease != nil:
 		return fmt.Sprintf("token %d", lease.GetToken().GetCounter())
+	case o.GetCluster() != nil:
+		settings := o.GetCluster().GetSettings()
+		return fmt.Sprintf("version %#x, revision %d: lease %d, delay %d", o.GetCluster().GetVersion(), settings.GetRevision(), settings.GetLeaseMs(), settings.GetDeleteDelayMs())
 	case o.GetJob() != 0:
 		return fmt.Sprintf("job %d", o.GetJob())
 	case o.GetPresent() != nil:

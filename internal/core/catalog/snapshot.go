@@ -40,7 +40,9 @@ func (c *Catalog) Prepare() (done bool) {
 func (c *Catalog) makeImages(n int) {
 	for _, t := range c.stale[:n] {
 		t.stale = false
-		c.images.Set(t.table, t.Image())
+		if !c.forgotten(t.table) {
+			c.images.Set(t.table, t.Image())
+		}
 	}
 	c.stale = c.stale[n:]
 }
@@ -73,8 +75,9 @@ func (c *Catalog) Freeze() io.WriterTo {
 	f.header = &wire.CatalogHeader{
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		Builds: c.builds.names,
-		TimeMs: c.timeMs, LastDueMs: c.lastDueMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
-		Tables: c.lastTable, Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
+		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
+		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: c.forgottenTable,
+		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
 	}
@@ -150,10 +153,11 @@ func (w *snapshotWriter) table(im *Image) {
 		Collected: im.garbage.collected, Held: im.garbage.held,
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 		Kept:      uint64(len(im.kept)),
-		Retention: im.retention, Forced: im.forced, LastAlter: im.lastAlter,
+		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
+		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision,
 	}
-	im.producers.Scan(func(name string, sequence uint64) bool {
-		header.Producers = append(header.Producers, &wire.Producer{Name: name, Sequence: sequence})
+	im.producers.Scan(func(name string, p producer) bool {
+		header.Producers = append(header.Producers, p.save(name))
 		return true
 	})
 	w.message(header)

@@ -22,8 +22,8 @@ func (c *Catalog) Sweep(tables []uint64) *Sweep {
 		s.open[l.counter] = true
 	}
 	for _, id := range tables {
-		if t := c.tables[id]; t != nil && !t.deletingPaused {
-			s.images[id] = t.Image()
+		if image := c.imageOf(id); image != nil && !image.deletingPaused {
+			s.images[id] = image
 		}
 	}
 	return s
@@ -117,11 +117,10 @@ func (g *garbageLog) bodies(yield func(string) bool) {
 
 // Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
 func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
-	t, root, incarnation, lastCounter := c.tables[table], c.settings.GetRoot(), c.Incarnation(), c.lastCounter
-	if t == nil {
+	image, root, incarnation, lastCounter := c.imageOf(table), c.settings.GetRoot(), c.Incarnation(), c.lastCounter
+	if image == nil {
 		return func() []string { return paths }
 	}
-	image := t.Image()
 	return func() []string {
 		// A path under a token of this incarnation is live, garbage, an orphan or still being written.
 		doubtful := map[ObjectName]bool{}

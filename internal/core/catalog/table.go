@@ -37,10 +37,14 @@ type tableState struct {
 	exported       bool                // Only while deleting is paused.
 	retention      *tampv1.Retention   // Nil if it is off. Replaced, never changed.
 	forced         []*wire.ForcedMerge // Likewise.
-	lastAlter      uint64              // The fingerprint of the request that made this revision.
+	recentAlters   []uint64            // Likewise. See rememberAlter.
+	// The revision at which the format options last changed, other than by added columns.
+	optionsRevision uint64
+	// When a dropped table is forgotten, or 0 while anything is left of it.
+	forgetMs int64
 
 	runs      runList
-	producers *btree.Map[string, uint64]
+	producers *btree.Map[string, producer]
 	garbage   garbageLog
 	builds    []string // The catalog's, as of the last job to commit here.
 	imports
@@ -86,12 +90,6 @@ func (t *tableState) HasPairs() bool { return t.pairs > 0 }
 
 // A quarantined run cannot join either neighbour.
 func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
-
-// Sequence returns a producer's last committed sequence, or 0.
-func (t *tableState) Sequence(producer string) uint64 {
-	sequence, _ := t.producers.Get(producer)
-	return sequence
-}
 
 // Mergeable reports whether a run is small enough to be an input, in bytes and in files.
 func (t *tableState) Mergeable(run *Run) bool {
@@ -150,9 +148,10 @@ func (t *tableState) measure() (s size, pairs int64) {
 func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
 		folder: folder{c.settings.GetRoot(), id}, spec: spec,
-		runs: newRunList(), producers: btree.NewMap[string, uint64](0),
+		runs: newRunList(), producers: newProducers(),
 	}}
 	c.tables[id] = t
+	c.tablesInOrder.Set(id, t)
 	c.touch(t)
 	return t
 }

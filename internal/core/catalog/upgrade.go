@@ -1,5 +1,11 @@
 package catalog
 
+import (
+	"encoding/binary"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
 // This file is all that the catalog knows of level 0: how that level's snapshots differ from today's. They come
 // from old backups, and from package level0 when a shard's level rises. A message's new field needs nothing here,
 // as long as its zero value is right for old data. A packed record that changes is converted here.
@@ -10,4 +16,40 @@ const levelZeroVersion = 1
 // runs returns a snapshot's page of packed runs in today's form.
 func (r *snapshotReader) runs(packed string) string {
 	return packed
+}
+
+func (r *snapshotReader) upgradeHeader(h *wire.CatalogHeader) {
+	if r.levelZero {
+		h.ClusterVersion, h.LastTable, h.LastRemovalMs = h.GetSettings().GetRevision(), h.GetTables(), h.GetTimeMs()
+	}
+}
+
+// upgradeTable numbers the table: level 0 forgot none, so its snapshots have no ids.
+func (r *snapshotReader) upgradeTable(c *Catalog, h *wire.TableHeader) {
+	if r.levelZero {
+		h.Id = c.tableID(uint64(len(c.tables)) + 1)
+	}
+}
+
+// upgradeGarbage replaces a record's deadline by its time of removal, which level 0 did not keep. What was due
+// stays due. The rest counts as removed now, and so waits at most one more delay.
+func (r *snapshotReader) upgradeGarbage(c *Catalog, body []byte) []byte {
+	if !r.levelZero {
+		return body
+	}
+	dueMs, n := binary.Varint(body)
+	removedMs := c.timeMs
+	if overdueMs := c.timeMs - dueMs; overdueMs >= 0 {
+		removedMs = c.dueBeforeMs() - overdueMs
+	}
+	return append(binary.AppendVarint(nil, removedMs), body[max(n, 0):]...)
+}
+
+// finishUpgrade starts the wait of the dropped tables, which level 0 kept for ever.
+func (r *snapshotReader) finishUpgrade(c *Catalog) {
+	if r.levelZero {
+		for t := range c.TablesAfter(0) {
+			c.noteIfSpent(t)
+		}
+	}
 }

@@ -95,6 +95,8 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		} else if earlier := l.catalog.Committed(cmd.GetResult()); earlier != nil {
 			// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
 			l.answer(r, earlier)
+		} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
+			l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
 		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
 			l.throttledCalls++
 			l.answer(r, refusal)

@@ -280,6 +280,8 @@ func (c *Checker) checkLost(l *lease, u use) {
 		c.violate(6, "commit denied", by(l.acknowledged, u.stamp), "%v committed at version %d, and got %v", l.token, l.version, u.verdict)
 	case u.verdict == duplicate && !beaten:
 		c.violate(6, "false duplicate", by(u.stamp), "%v is called a duplicate, but no rival had sent a result", l.token)
+	case u.verdict == duplicate && l.kind == ingest && l.sentOnlyFalseReplays(u.received):
+		c.violate(6, "false replay accepted", by(u.stamp), "%v is called a duplicate, but its step was committed with other rows", l.token)
 	case u.verdict == late && l.kind == attempt && winner != nil && winner.acknowledged.received < u.sent && u.received < l.table.dropSent:
 		c.violate(6, "missed duplicate", by(winner.acknowledged, u.stamp), "%v is called late, but %v committed its job", l.token, winner.token)
 	case l.givenUp <= u.received || u.verdict == duplicate && l.kind == ingest:
@@ -301,6 +303,9 @@ func (c *Checker) checkInvalid(l *lease, u use) {
 	}
 	// No answer says for sure whether a run is quarantined.
 	if l.replacement || l.kind == ingest && l.table.mayHaveExpired(u.result, u.received) {
+		return
+	}
+	if l.kind == ingest && l.table.mayBeFalseReplay(u) {
 		return
 	}
 	if s := u.result.step; l.kind == ingest && s.sequence > 1 {

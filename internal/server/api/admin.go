@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/retention"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -49,43 +48,6 @@ func (s *Service) DropTable(ctx context.Context, req *tampv1.DropTableRequest) (
 func (s *Service) CancelJob(ctx context.Context, req *tampv1.CancelJobRequest) (*tampv1.Table, error) {
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: req}})
 	return outcome.GetTable(), err
-}
-
-// Configure implements tampv1.TampServer. Each shard keeps its own copy of the settings, so after an
-// error some may have changed; repeating the call settles them.
-func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
-	call, shards, err := s.route(&wire.Command{Op: &wire.Command_Configure{Configure: req}})
-	if err != nil {
-		return nil, err
-	}
-	store := &tampv1.Store{Bucket: "none"}
-	proto.Merge(store, s.node.Genesis().GetSettings().GetStore())
-	proto.Merge(store, req.GetSettings().GetStore())
-	if err := checkStore(store); err != nil {
-		return nil, err
-	}
-	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
-		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
-		if err != nil {
-			return nil, err
-		}
-		req.Settings.Revision = seen.Revision
-	}
-	calls := make([]door.Call, shards)
-	for shard := range shards {
-		calls[shard] = door.Call{ID: uint64(shard), Shard: shard, Command: call.Command}
-	}
-	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
-	var newest *tampv1.Settings
-	for _, o := range outcomes {
-		if o.GetRefusal() != nil {
-			return nil, statusOfRefusal(o.Refusal)
-		}
-		if o.GetSettings().GetRevision() > newest.GetRevision() {
-			newest = o.Settings
-		}
-	}
-	return newest, err
 }
 
 // Init implements tampv1.TampServer.

@@ -229,7 +229,7 @@ type TableSpec struct {
 	Format    string    `protobuf:"bytes,2,opt,name=format,proto3" json:"format,omitempty"`
 	MergeRule MergeRule `protobuf:"varint,3,opt,name=merge_rule,json=mergeRule,proto3,enum=tamp.v1.MergeRule" json:"merge_rule,omitempty"`
 	Policy    *Policy   `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
-	// Passed to the format's writer and merger. Tamp does not read it.
+	// Passed to the format's writer and merger. Tamp reads only those of the format "parquet".
 	FormatOptions string `protobuf:"bytes,5,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -330,7 +330,7 @@ type Table struct {
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
-	// A manifest names its files, so its deleting stays paused.
+	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported      bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

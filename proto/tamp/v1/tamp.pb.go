@@ -842,6 +842,7 @@ type CreateTableRequest struct {
 	Spec  *TableSpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The id of the last dropped table of this name, or 0, so that a delayed retry cannot undo a drop.
 	// A wrong one is a conflict, which gives the right one. If it is unset, the node looks it up.
+	// Once a dropped table is forgotten, its id is the right one for other names too.
 	DroppedId     *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -903,6 +904,7 @@ type AlterTableRequest struct {
 	Id       uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
+	// A Parquet table that has files keeps its sort_by.
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`

@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestCopiesOfTheClusterRecordMayComeInAnyOrder(t *testing.T) {
+	first := New(ClusterShard, 1, nil)
+	var records []*wire.ClusterRecord
+	for i := range uint64(5) {
+		change := &tampv1.ConfigureRequest{Settings: &tampv1.Settings{LeaseMs: 1000 + i}}
+		records = append(records, applyOne(first, &wire.Command{Op: &wire.Command_Configure{Configure: change}}).GetCluster())
+	}
+	for seed := range uint64(20) {
+		other := New(1, 1, nil)
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(2 * len(records)) {
+			applyOne(other, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: records[i/2]}})
+			other = reloaded(t, other)
+		}
+		if !proto.Equal(other.Cluster(), first.Cluster()) {
+			t.Fatalf("seed %d left %v", seed, other.Cluster())
+		}
+	}
+	if Check(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level + 1}}}) == nil {
+		t.Error("a record of a later level may be logged")
+	}
+}

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Format options belong to a table's writers and mergers. The catalog reads only those of the built-in Parquet
+// format, and only to tell which changes the table's files can bear.
+
+const parquetFormat = "parquet"
+
+// changesOrder reports whether files written with new options would be sorted otherwise than the table's are.
+func changesOrder(spec *tampv1.TableSpec, options string) bool {
+	order := func(options string) []string {
+		var parsed struct {
+			SortBy []string `json:"sort_by"`
+		}
+		_ = json.Unmarshal([]byte(options), &parsed) // Options that do not parse give no order.
+		return parsed.SortBy
+	}
+	if spec.GetFormat() != parquetFormat || options == spec.GetFormatOptions() {
+		return false
+	}
+	// No built-in writer can have written files without an order, so giving the first one changes none.
+	before := order(spec.GetFormatOptions())
+	return len(before) > 0 && !slices.Equal(before, order(options))
+}
+
+// judgeOptions refuses a new sort order for a table that has files: their rows and key ranges are in the old one.
+func (t *tableState) judgeOptions(options string) *wire.Outcome {
+	if t.size.runs > 0 && changesOrder(t.spec, options) {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q has files, and these options would change the columns that they are sorted by: "+
+			"keep sort_by as it is, or create a table with the new order and copy the rows to it", t.spec.GetName())
+	}
+	return nil
+}
+
+// noteOptions precedes a change of a table's spec, at its new revision.
+func (c *Catalog) noteOptions(t *Table, options string) {
+	if changesOrder(t.spec, options) {
+		c.closeIngests(t) // Their files are in the old order.
+		t.optionsRevision = t.revision
+	} else if options != t.spec.GetFormatOptions() && t.spec.GetFormat() != parquetFormat {
+		t.optionsRevision = t.revision
+	}
+}
