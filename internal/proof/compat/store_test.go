@@ -66,7 +66,10 @@ func TestAnOldManifestNamesDataFilesWithTheSameRows(t *testing.T) {
 				})
 			} else {
 				err = format.Scan(t.Context(), store, sstable.Format, table.Spec, runs, func(_ *tampv1.Run, row *format.Row) error {
-					out += line("row", row)
+					out += line("row", struct {
+						Key, Value []byte
+						Deleted    bool
+					}{row.Key, row.Value, row.Deleted})
 					return nil
 				})
 			}
