@@ -130,32 +130,59 @@ func describeRetention(r *tampv1.Retention) string {
 	if r == nil {
 		return "off"
 	}
-	text := fmt.Sprintf("%v, which keeps windows from %d (%s) on", period(r.Seconds), r.Cutoff, time.Unix(r.Cutoff, 0).UTC().Format(time.RFC3339))
-	if retention.Stalled(r, time.Now()) {
-		text += `; STALLED, since the clock is far ahead of that. If it is right, repeat "tamp table retain"`
+	text := period(r.Seconds).String()
+	if r.WindowSeconds != 0 {
+		text += fmt.Sprintf(" from the end of each window of %v", period(r.WindowSeconds))
+	}
+	text += fmt.Sprintf(", which keeps windows from %d (%s) on", r.Cutoff, time.Unix(r.Cutoff, 0).UTC().Format(time.RFC3339))
+	if r.Paused {
+		text += `; PAUSED by a restore or an override. If the period is still right, run "tamp resume --retention"`
+	} else if retention.Stalled(r, time.Now()) {
+		text += `; STALLED, since the clock is far ahead of that. If it is right, run "tamp resume --retention"`
 	}
 	return text
 }
 
+// windowLength is an argument such as 1h, 1d or 0, in seconds.
+type windowLength period
+
+func (l *windowLength) UnmarshalText(text []byte) error {
+	if string(text) == "0" || string(text) == "0s" {
+		*l = 0
+		return nil
+	}
+	if err := (*period)(l).UnmarshalText(text); err != nil || *l == 0 {
+		return fmt.Errorf("%q is not a time of 1s or more, such as 1h or 1d, nor 0", text)
+	}
+	return nil
+}
+
 type tableRetainCmd struct {
 	tableArg
-	Period period `arg:"" help:"How long to keep a window, such as 12h or 30d, or off."`
+	Period       period        `arg:"" help:"How long to keep a window after its end, such as 12h or 30d, or off."`
+	WindowLength *windowLength `placeholder:"TIME" help:"How long each window is, such as 1h or 1d. Give 0 if windows are named by their end."`
 	removalFlags
 	connectFlags
 }
 
 func (*tableRetainCmd) Help() string {
-	return "Windows are read as Unix seconds. One that is older than the period is dropped whole, and writes to it are refused."
+	return "Windows are read as Unix seconds. One whose end is older than the period is dropped whole, and writes to it are refused."
 }
 
 func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
+	if c.Period != 0 && c.WindowLength == nil {
+		return usagef("say how long a window is, such as --window-length 1h, so that the period can count from its end")
+	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) (err error) {
 		r, e := &tampv1.Retention{}, extent{}
 		if c.Period == 0 {
 			e.table, err = conn.GetTable(ctx, c.Table)
 		} else {
-			r.Seconds, r.Cutoff = uint64(c.Period), retention.Cutoff(uint64(c.Period), time.Now())
+			r = retention.At(&tampv1.Retention{Seconds: uint64(c.Period), WindowSeconds: uint64(*c.WindowLength)}, time.Now())
 			e, err = measure(ctx, conn, c.Table, &tampv1.Cells{MaxWindow: new(r.Cutoff - 1)})
+		}
+		if err == nil {
+			err = retention.CheckWindows(r, e.table)
 		}
 		if err != nil {
 			return err

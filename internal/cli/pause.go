@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores/retention"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -59,7 +61,8 @@ type pauseCmd struct{ switchFlags }
 
 type resumeCmd struct {
 	switchFlags
-	Exported bool `commandLineOnly:"" help:"Resume deleting in exported tables too, although a cluster that imported them may then lose files."`
+	Exported  bool `commandLineOnly:"" help:"Resume deleting in exported tables too, although a cluster that imported them may then lose files."`
+	Retention bool `commandLineOnly:"" help:"Resume only retention, which a restore, an override or a long outage stops. Windows that have expired meanwhile are dropped at once."`
 }
 
 func (*pauseCmd) Help() string {
@@ -69,6 +72,9 @@ func (*pauseCmd) Help() string {
 func (c *pauseCmd) Run(ctx context.Context, out *console) error { return c.set(ctx, out, true, nil) }
 
 func (c *resumeCmd) Run(ctx context.Context, out *console) error {
+	if c.Retention {
+		return c.resumeRetention(ctx, out)
+	}
 	if !c.Exported {
 		return c.set(ctx, out, false, nil)
 	}
@@ -76,6 +82,40 @@ func (c *resumeCmd) Run(ctx context.Context, out *console) error {
 		return usagef("--exported needs --deleting")
 	}
 	return c.set(ctx, out, false, new(false))
+}
+
+// resumeRetention moves each cutoff that waits for an operator to where this machine's clock puts it.
+func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
+	if c.Merging || c.Deleting || c.Exported {
+		return usagef("--retention removes rows, so give it in a command of its own")
+	}
+	if err := c.check(); err != nil {
+		return err
+	}
+	return c.stream(ctx, func(conn *connection) error {
+		tables, err := c.find(ctx, conn)
+		if err != nil {
+			return err
+		}
+		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !retention.Stalled(t.Retention, time.Now()) })
+		var group errgroup.Group
+		group.SetLimit(parallelAlters)
+		for _, t := range tables {
+			group.Go(func() error {
+				ctx, cancel := conn.bound(ctx)
+				defer cancel()
+				request := alterationOf(t)
+				request.Retention = retention.At(t.Retention, time.Now())
+				_, err := conn.AlterTable(ctx, request)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return fmt.Errorf("not every table is done, and repeating this is safe: %w", err)
+		}
+		fmt.Fprintf(out.stdout, "Retention is resumed for %s.\n", plural(len(tables), "table"))
+		return nil
+	})
 }
 
 func (c *switchFlags) set(ctx context.Context, out *console, paused bool, exported *bool) error {

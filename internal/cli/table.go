@@ -31,6 +31,7 @@ type tableArg struct {
 }
 
 type policyFlags struct {
+	Weight         uint32       `placeholder:"N" nonzero:"" help:"The table's share of scarce slots, against other tables', from 1 to 1000. At first 1."`
 	FanIn          uint32       `placeholder:"N" nonzero:"" help:"Runs in a job. At first 10."`
 	FullRunSize    byteSize     `placeholder:"SIZE" help:"Leave a run of this size alone. At first 1GiB."`
 	TargetFileSize byteSize     `placeholder:"SIZE" help:"Start a new output file at this size. At first 128MiB."`
@@ -47,6 +48,7 @@ func (f policyFlags) policy() *tampv1.Policy {
 	return &tampv1.Policy{
 		OwnPlanner:      ownPlanner,
 		FanIn:           f.FanIn,
+		Weight:          f.Weight,
 		FullRunBytes:    uint64(f.FullRunSize),
 		TargetFileBytes: uint64(f.TargetFileSize),
 		QuietMs:         uint64(f.QuietAfter),
@@ -191,6 +193,7 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	}
 	g.row("retention", describeRetention(t.Retention))
 	g.row("fan-in", policy.GetFanIn())
+	g.row("weight", max(1, policy.GetWeight()))
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))
 	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
 	g.row("quiet-after", milliseconds(policy.GetQuietMs()))

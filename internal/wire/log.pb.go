@@ -676,10 +676,14 @@ func (x *Result) GetReplaces() string {
 
 // Asks for one job for one poll. (session, call) is the claim's id.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Call          uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
-	Poll          *v1.PollRequest        `protobuf:"bytes,3,opt,name=poll,proto3" json:"poll,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Call    uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
+	Poll    *v1.PollRequest        `protobuf:"bytes,3,opt,name=poll,proto3" json:"poll,omitempty"`
+	// The latest clock among the offers that the door has for this format. A shard that is behind it was
+	// idle, and catches up.
+	Clock         int64  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	ClockFormat   string `protobuf:"bytes,5,opt,name=clock_format,json=clockFormat,proto3" json:"clock_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +737,20 @@ func (x *Claim) GetPoll() *v1.PollRequest {
 		return x.Poll
 	}
 	return nil
+}
+
+func (x *Claim) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Claim) GetClockFormat() string {
+	if x != nil {
+		return x.ClockFormat
+	}
+	return ""
 }
 
 // Leases a job to a claim: a new job of the given runs, or a waiting one.
@@ -1246,11 +1264,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05drops\x18\x06 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
 	"\bproducer\x18\a \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\"_\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\"\x98\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
-	"\x04poll\x18\x03 \x01(\v2\x14.tamp.v1.PollRequestR\x04poll\"\xdf\x01\n" +
+	"\x04poll\x18\x03 \x01(\v2\x14.tamp.v1.PollRequestR\x04poll\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12!\n" +
+	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\xdf\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1c\n" +

@@ -342,7 +342,13 @@ type Offer struct {
 	// How many the shard has lately granted a second.
 	Rate uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Its jobs have lately found slots without a long wait.
-	Prompt        bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	Prompt bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	// The shard's virtual time for the format, in nanoseconds: the tag at which its last job started, and the
+	// tag at which its next would finish. Doors send a claim where that is lowest.
+	Clock  int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Finish int64 `protobuf:"varint,6,opt,name=finish,proto3" json:"finish,omitempty"`
+	// About how much each further grant adds to finish.
+	Step          int64 `protobuf:"varint,7,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +409,27 @@ func (x *Offer) GetPrompt() bool {
 		return x.Prompt
 	}
 	return false
+}
+
+func (x *Offer) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Offer) GetFinish() int64 {
+	if x != nil {
+		return x.Finish
+	}
+	return 0
+}
+
+func (x *Offer) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
 }
 
 // What became of one command.
@@ -593,12 +620,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x1b\n" +
 	"\tcommit_us\x18\n" +
-	" \x01(\rR\bcommitUs\"_\n" +
+	" \x01(\rR\bcommitUs\"\xa1\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\rR\x04rate\x12\x16\n" +
-	"\x06prompt\x18\x04 \x01(\bR\x06prompt\"\xf1\x03\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x06finish\x18\x06 \x01(\x03R\x06finish\x12\x12\n" +
+	"\x04step\x18\a \x01(\x03R\x04step\"\xf1\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +

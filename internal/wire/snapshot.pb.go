@@ -910,14 +910,16 @@ type Trouble struct {
 	Failures uint32 `protobuf:"varint,2,opt,name=failures,proto3" json:"failures,omitempty"`
 	// The failures of this job itself.
 	Strikes uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	// Store outages in a row.
+	// Attempts in a row that ended for a fault of the store or of the worker.
 	Outages uint32 `protobuf:"varint,4,opt,name=outages,proto3" json:"outages,omitempty"`
 	// Of the last one.
-	Cause         v1.ReleaseCause `protobuf:"varint,5,opt,name=cause,proto3,enum=tamp.v1.ReleaseCause" json:"cause,omitempty"`
-	Reason        string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Blames        []*Blame        `protobuf:"bytes,7,rep,name=blames,proto3" json:"blames,omitempty"`
-	Narrowed      bool            `protobuf:"varint,8,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
-	Quarantined   bool            `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Cause       v1.ReleaseCause `protobuf:"varint,5,opt,name=cause,proto3,enum=tamp.v1.ReleaseCause" json:"cause,omitempty"`
+	Reason      string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Blames      []*Blame        `protobuf:"bytes,7,rep,name=blames,proto3" json:"blames,omitempty"`
+	Narrowed    bool            `protobuf:"varint,8,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
+	Quarantined bool            `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// How many results were too large for one commit.
+	Oversized     uint32 `protobuf:"varint,70,opt,name=oversized,proto3" json:"oversized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,6 +1015,13 @@ func (x *Trouble) GetQuarantined() bool {
 		return x.Quarantined
 	}
 	return false
+}
+
+func (x *Trouble) GetOversized() uint32 {
+	if x != nil {
+		return x.Oversized
+	}
+	return 0
 }
 
 // A worker's report of a bad input.
@@ -1354,7 +1363,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\t \x01(\tR\x05build\x12,\n" +
 	"\atrouble\x18\n" +
-	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\"\xa2\x02\n" +
+	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\"\xc0\x02\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1364,7 +1373,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12(\n" +
 	"\x06blames\x18\a \x03(\v2\x10.tamp.wire.BlameR\x06blames\x12\x1a\n" +
 	"\bnarrowed\x18\b \x01(\bR\bnarrowed\x12 \n" +
-	"\vquarantined\x18\t \x01(\bR\vquarantined\"O\n" +
+	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x1c\n" +
+	"\toversized\x18F \x01(\rR\toversized\"O\n" +
 	"\x05Blame\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +

@@ -873,6 +873,13 @@ func (m *Trouble) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Oversized != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Oversized))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Quarantined {
 		i--
 		if m.Quarantined {
@@ -1536,6 +1543,9 @@ func (m *Trouble) SizeVT() (n int) {
 	}
 	if m.Quarantined {
 		n += 2
+	}
+	if m.Oversized != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Oversized))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4026,6 +4036,25 @@ func (m *Trouble) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quarantined = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Oversized", wireType)
+			}
+			m.Oversized = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Oversized |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

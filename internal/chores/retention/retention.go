@@ -27,35 +27,55 @@ const (
 	warningInterval = 10 * time.Minute
 )
 
-// Cutoff returns where a retention's cutoff belongs at a time.
-func Cutoff(seconds uint64, now time.Time) int64 { return now.Unix() - int64(seconds) }
+// Cutoff returns where a retention's cutoff belongs at a time: a window goes once its end is a period old.
+func Cutoff(r *tampv1.Retention, now time.Time) int64 {
+	return now.Unix() - int64(r.GetSeconds()) - int64(r.GetWindowSeconds())
+}
+
+// At returns a retention as it should be at a time, and not paused.
+func At(r *tampv1.Retention, now time.Time) *tampv1.Retention {
+	return &tampv1.Retention{Seconds: r.GetSeconds(), WindowSeconds: r.GetWindowSeconds(), Cutoff: Cutoff(r, now)}
+}
 
 // maxLeap is the most that a cutoff moves at once, and so the most that one jump of a clock drops early.
 func maxLeap(r *tampv1.Retention) int64 { return max(minLeapSeconds, int64(r.GetSeconds()/10)) }
 
-// Stalled reports whether a cutoff is so far behind a clock that it waits for an operator.
+// Stalled reports whether a cutoff waits for an operator: it is paused, or it is far behind a clock.
 // Nothing else can tell a clock that has jumped from a long outage.
-func Stalled(r *tampv1.Retention, now time.Time) bool {
-	return r != nil && r.GetCutoff() < Cutoff(r.GetSeconds(), now)-maxLeap(r)
+func Stalled(r *tampv1.Retention, now time.Time) bool { return r.GetPaused() || behind(r, now) }
+
+func behind(r *tampv1.Retention, now time.Time) bool {
+	return r != nil && r.GetCutoff() < Cutoff(r, now)-maxLeap(r)
 }
 
 // CheckCutoff refuses a caller's cutoff that this clock does not agree with.
 func CheckCutoff(r *tampv1.Retention, now time.Time) error {
-	want := Cutoff(r.GetSeconds(), now)
-	if r.GetSeconds() != 0 && (Stalled(r, now) || r.GetCutoff() > want+minLeapSeconds) {
-		return fmt.Errorf("the cutoff is %d, but by this node's clock (%s) it would be %d: give the time now less the retention, and check both clocks",
+	want := Cutoff(r, now)
+	if r.GetSeconds() != 0 && (behind(r, now) || r.GetCutoff() > want+minLeapSeconds) {
+		return fmt.Errorf("the cutoff is %d, but by this node's clock (%s) it would be %d: give the time now less the retention and the window's length, and check both clocks",
 			r.GetCutoff(), now.UTC().Format(time.RFC3339), want)
 	}
 	return nil
 }
 
-// next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.
-func next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
-	cutoff, step := Cutoff(r.GetSeconds(), now), min(max(1, int64(r.GetSeconds()/100)), maxStepSeconds)
-	if Stalled(r, now) || r.GetCutoff() > cutoff-step {
+// CheckWindows refuses a new period for a table whose windows are not Unix seconds. Retention would drop them
+// all at once, or never. A period that the table already has stays as it is.
+func CheckWindows(r *tampv1.Retention, table *tampv1.Table) error {
+	if r.GetSeconds() == 0 || r.GetSeconds() == table.GetRetention().GetSeconds() || table.GetUntimedRuns() == 0 {
 		return nil
 	}
-	return &tampv1.Retention{Seconds: r.GetSeconds(), Cutoff: cutoff}
+	return fmt.Errorf("retention reads windows as Unix seconds, and %d of the %d runs of table %q have windows that cannot be: they are below %d or above %d. "+
+		`Drop windows in another unit with "tamp table drop-windows"`,
+		table.GetUntimedRuns(), table.GetRuns(), table.GetSpec().GetName(), catalog.MinTimedWindow, catalog.MaxTimedWindow)
+}
+
+// next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.
+func next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
+	step := min(max(1, int64(r.GetSeconds()/100)), maxStepSeconds)
+	if Stalled(r, now) || r.GetCutoff() > Cutoff(r, now)-step {
+		return nil
+	}
+	return At(r, now)
 }
 
 // A Shard is one node's replica of a shard.
@@ -121,7 +141,7 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 		shard.SetStalled(stalledTables)
 	}
 	if stalledTables > 0 {
-		err = errors.Join(err, fmt.Errorf(`this node's clock is far ahead of the cutoff of table %q, so nothing more expires; if the clock is right, repeat "tamp table retain"`, example))
+		err = errors.Join(err, fmt.Errorf(`nothing more expires in table %q, since it was restored or this node's clock is far ahead of its cutoff; if the clock and the period are right, run "tamp resume --retention"`, example))
 	}
 	return visits, errors.Join(err, alters.Wait())
 }

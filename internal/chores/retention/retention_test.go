@@ -52,7 +52,7 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 	for i := range tables {
 		spec := &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "f"}
 		id := s.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()
-		r := &tampv1.Retention{Seconds: seconds, Cutoff: Cutoff(seconds, start)}
+		r := &tampv1.Retention{Seconds: seconds, Cutoff: start.Unix() - seconds}
 		if err := s.Alter(t.Context(), &tampv1.AlterTableRequest{Table: spec.Name, Id: id, Retention: r}); err != nil {
 			t.Fatal(err)
 		}
@@ -73,8 +73,8 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 			t.Fatalf("at %v, %d tables are reported as stalled", step.clock, s.stalled)
 		}
 		for table := range s.catalog.TablesAfter(0) {
-			if got := table.Retention().GetCutoff(); got != Cutoff(seconds, start.Add(step.moved)) || (err != nil) != step.stalled {
-				t.Fatalf("at %v, table %d has moved by %d s, with %v", step.clock, table.ID(), got-Cutoff(seconds, start), err)
+			if got := table.Retention().GetCutoff(); got != Cutoff(&tampv1.Retention{Seconds: seconds}, start.Add(step.moved)) || (err != nil) != step.stalled {
+				t.Fatalf("at %v, table %d has moved by %d s, with %v", step.clock, table.ID(), got-Cutoff(&tampv1.Retention{Seconds: seconds}, start), err)
 			}
 		}
 	}
@@ -82,9 +82,42 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 
 func TestAFirstCutoffNeedsTwoClocksToAgree(t *testing.T) {
 	for skew, refused := range map[time.Duration]bool{0: false, time.Minute: false, -time.Minute: false, time.Hour: true, -365 * day: true} {
-		r := &tampv1.Retention{Seconds: 3600, Cutoff: Cutoff(3600, start.Add(skew))}
+		r := &tampv1.Retention{Seconds: 3600, Cutoff: Cutoff(&tampv1.Retention{Seconds: 3600}, start.Add(skew))}
 		if err := CheckCutoff(r, start); (err != nil) != refused {
 			t.Errorf("a caller's clock that is off by %v gives %v", skew, err)
 		}
+	}
+}
+
+func TestAPeriodCountsFromAWindowsEnd(t *testing.T) {
+	const aDay = 24 * 3600
+	r := &tampv1.Retention{Seconds: aDay, WindowSeconds: aDay}
+	// The window's last row is written just before a day has passed, and must stay for a day.
+	if cutoff := Cutoff(r, start.Add(2*day)); cutoff != start.Unix() {
+		t.Errorf("two days after a window's start the cutoff is %d s past it", cutoff-start.Unix())
+	}
+	if moved := next(At(r, start), start.Add(time.Hour)); moved.GetWindowSeconds() != aDay || moved.GetCutoff() != start.Unix()+3600-2*aDay {
+		t.Errorf("an hour on, the retention is {%v}", moved)
+	}
+}
+
+func TestNothingExpiresAfterALossOfHistoryUntilRetentionIsSetAgain(t *testing.T) {
+	s := &fakeShard{catalog: catalog.New(0, 1, nil)}
+	s.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	table := s.catalog.Table("t")
+	retain := func() {
+		request := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Retention: At(&tampv1.Retention{Seconds: 100}, start)}
+		if err := s.Alter(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	retain()
+	s.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 2}}})
+	if _, err := pass(t.Context(), s, start.Add(time.Minute)); err == nil || s.stalled != 1 || table.Retention().GetCutoff() != start.Unix()-100 {
+		t.Fatalf("the retention is {%v}, with %d tables stalled and the warning %v", table.Retention(), s.stalled, err)
+	}
+	retain()
+	if _, err := pass(t.Context(), s, start.Add(time.Minute)); err != nil || table.Retention().GetCutoff() != start.Unix()-40 {
+		t.Fatalf("once resumed, the retention is {%v}: %v", table.Retention(), err)
 	}
 }

@@ -108,6 +108,10 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	for t := range c.TablesAfter(0) {
 		c.touch(t)
 		t.deletingPaused = !t.dropped
+		if t.retention != nil {
+			t.retention = clone(t.retention)
+			t.retention.Paused = true
+		}
 		t.revision++
 	}
 	if req.GetSuspendCredentials() {

@@ -36,6 +36,7 @@ func checkAlter(req *tampv1.AlterTableRequest) error {
 	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
 		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
+		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
 		checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
 }

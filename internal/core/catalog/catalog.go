@@ -28,6 +28,8 @@ type Observer interface {
 	Reserved(t *Table, s Span, around []Run)
 	// JobWaits reports a job that needs a new attempt.
 	JobWaits(j *Job)
+	// AttemptEnded reports that a job's lease has closed, for any reason.
+	AttemptEnded(j *Job, end AttemptEnd)
 	// TableChanged reports a change of policy, a pause, a resume or a drop.
 	TableChanged(t *Table)
 }
@@ -270,7 +272,8 @@ func noTable(name string) *wire.Outcome {
 
 type nobody struct{}
 
-func (nobody) Freed(*Table, []Run)          {}
-func (nobody) Reserved(*Table, Span, []Run) {}
-func (nobody) JobWaits(*Job)                {}
-func (nobody) TableChanged(*Table)          {}
+func (nobody) Freed(*Table, []Run)           {}
+func (nobody) Reserved(*Table, Span, []Run)  {}
+func (nobody) JobWaits(*Job)                 {}
+func (nobody) AttemptEnded(*Job, AttemptEnd) {}
+func (nobody) TableChanged(*Table)           {}

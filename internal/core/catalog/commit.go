@@ -56,6 +56,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 		return fault
 	}
 
+	c.reportEnd(j, AttemptEnd{Committed: true})
 	c.unreserve(j)
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)

@@ -28,6 +28,7 @@ func sumRuns(packed string) contents {
 // count also appends each file's origin and name to names, unless that is nil.
 func (sum *contents) count(run *Run, names *[]byte) {
 	sum.runs++
+	sum.untimedRuns += run.untimed()
 	sum.bytes += run.Bytes
 	var f file
 	for r, _ := run.build(); r.more(); {
@@ -54,6 +55,8 @@ func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Out
 		return invalid("an append-only table drops no rows")
 	case drops.GetTombstones() > 0 && !j.mayDropTombstones:
 		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
+	case drops.GetOverwritten() > 0 && out.rows+drops.GetTombstones() == 0:
+		return invalid("rows are said to be overwritten, but no newer row is left to have overwritten them")
 	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
 		return invalid("the outputs have keys outside the inputs' range")
 	case lostDigests(in, out):

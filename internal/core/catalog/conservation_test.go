@@ -63,3 +63,13 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 		}
 	}
 }
+
+func TestOverwrittenRowsNeedASurvivor(t *testing.T) {
+	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{size: size{rows: 2}, lacking: ^fileFlags(0)}
+	if checkConservation(job, in, &contents{}, &tampv1.Drops{Overwritten: 2}) == nil {
+		t.Error("every row was overwritten, by none")
+	}
+	if fault := checkConservation(job, in, &contents{}, &tampv1.Drops{Overwritten: 1, Tombstones: 1}); fault != nil {
+		t.Errorf("a row and its tombstone could not both go: %v", fault)
+	}
+}

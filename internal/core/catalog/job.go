@@ -12,6 +12,10 @@ import (
 // Enough to find two workers that agree among a few that do not.
 const maxBlames = 8
 
+// Each result that is too large for one commit makes the job's target size this many bits larger. Only after
+// the last widening does it count as a failure, since the merger then seems to ignore the target.
+const widenBits, maxWidenings = 3, 7
+
 // A Job is reserved runs of one cell. It lasts from its first grant until an attempt commits, or
 // until it is cancelled. Between attempts it waits, and keeps its inputs.
 type Job struct {
@@ -26,12 +30,47 @@ type Job struct {
 	attempts          uint32
 	worker, build     string
 	lease             *lease // Nil while it waits.
-	listed            int    // Its index in its table's jobList.
+	grantedMs         int64  // When its last attempt began. It is not saved, since only the leader that granted it asks.
+	bytes             uint64
+	listed            int // Its index in its table's jobList.
 	positions         []uint64
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.
 func (j *Job) Positions() []uint64 { return j.positions }
+
+// Bytes returns the size of the job's inputs.
+func (j *Job) Bytes() uint64 { return j.bytes }
+
+// Worker returns the name of the worker of the job's last attempt.
+func (j *Job) Worker() string { return j.worker }
+
+// spec returns the table's spec as the job's next attempt should see it.
+func (j *Job) spec() *tampv1.TableSpec {
+	widenings := j.Trouble.GetOversized()
+	if widenings == 0 {
+		return j.Table.spec
+	}
+	spec := clone(j.Table.spec)
+	spec.Policy.TargetFileBytes = min(spec.Policy.TargetFileBytes, 1<<40) << (widenBits * widenings)
+	return spec
+}
+
+// An AttemptEnd says how an attempt ended.
+type AttemptEnd struct {
+	Committed bool
+	// Why it did not commit. A cancelled attempt counts as handed back.
+	Cause  tampv1.ReleaseCause
+	TookMs int64
+}
+
+// Failed reports whether anything went wrong.
+func (e AttemptEnd) Failed() bool { return e.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK }
+
+func (c *Catalog) reportEnd(j *Job, end AttemptEnd) {
+	end.TookMs = c.timeMs - j.grantedMs
+	c.observer.AttemptEnded(j, end)
+}
 
 // Waiting returns the job with this id if it needs an attempt, or nil.
 func (c *Catalog) Waiting(id uint64) *Job { return c.waiting[id] }
@@ -67,6 +106,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return NoJob()
 	}
 	j.attempts++
+	j.grantedMs = c.timeMs
 	j.worker, j.build = g.GetWorker(), g.GetBuild()
 	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim})
 }
@@ -105,6 +145,9 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 	}
 	for _, p := range parts {
 		j.inputs += pack(runs[p.first:p.end])
+		for i := p.first; i < p.end; i++ {
+			j.bytes += runs[i].Bytes
+		}
 		s := SpanOf(runs[p.first:p.end])
 		j.spans = append(j.spans, s)
 		c.observer.Reserved(t, s, runs[max(0, p.first-1):min(len(runs), p.end+1)])
@@ -150,6 +193,7 @@ func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
 func (c *Catalog) cancel(j *Job) {
 	if j.lease != nil {
 		c.closeLease(j.lease, lateVerdict)
+		c.reportEnd(j, AttemptEnd{})
 	}
 	c.unreserve(j)
 	for _, s := range j.spans {
@@ -168,10 +212,13 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 	trouble := clone(j.Trouble)
 	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
 	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), counter)
-	switch why.GetCause() {
-	case tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
+	switch cause := why.GetCause(); {
+	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
 		trouble.Outages = 0
-	case tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN:
+	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE && trouble.Oversized < maxWidenings:
+		trouble.Oversized++
+		trouble.Outages, trouble.Reason = 0, why.GetReason()
+	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT:
 		trouble.Outages++
 		trouble.Reason = why.GetReason()
 	default:
@@ -185,6 +232,7 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 	}
 	trouble.Cause = why.GetCause()
 	c.setTrouble(j, trouble)
+	c.reportEnd(j, AttemptEnd{Cause: why.GetCause()})
 	c.wait(j)
 }
 

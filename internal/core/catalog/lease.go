@@ -140,7 +140,7 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, l.table.table
 	if j := l.job; j != nil {
 		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = j.ID, j.attempts, j.mayDropTombstones
-		m.lease.Job, m.outcome.PackedInputs = &m.job, j.inputs
+		m.lease.Job, m.lease.Table, m.outcome.PackedInputs = &m.job, j.spec(), j.inputs
 	}
 	return &m.outcome
 }

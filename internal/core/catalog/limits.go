@@ -36,6 +36,7 @@ const (
 	maxFormats        = 32 // In a poll.
 	maxShardFormats   = 256
 	maxFanIn          = 100
+	maxWeight         = 1000
 	maxJobPackedBytes = 1 << 20
 	maxDeclinedPolls  = 100_000
 	// Small enough that no sum over a job overflows.
@@ -218,7 +219,8 @@ func checkPolicy(p *tampv1.Policy) error {
 	if p.GetFanIn() == 1 {
 		return errors.New("the fan-in is 1, and a merge needs at least 2 runs")
 	}
-	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs))
+	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the weight", p.GetWeight(), maxWeight),
+		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs))
 }
 
 // CheckSettings reports why settings are not valid. Zero fields are.

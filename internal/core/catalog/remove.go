@@ -121,7 +121,7 @@ func (d *drop) flush() {
 }
 
 func (s size) minus(less size) size {
-	return size{s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows}
+	return size{s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows, s.untimedRuns - less.untimedRuns}
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.

@@ -25,6 +25,21 @@ func (a Cell) Compare(b Cell) int {
 // Detached returns the cell without its hold on the page that it was read from.
 func (a Cell) Detached() Cell { return Cell{strings.Clone(a.Partition), a.Window} }
 
+// Windows outside these, the years 1973 and 5138 in Unix seconds, must be in some other unit: a date such as
+// 20270106, a count of hours, milliseconds, or the 0 of a table that has no windows.
+const (
+	MinTimedWindow = 100_000_000
+	MaxTimedWindow = 100_000_000_000
+)
+
+// untimed returns 1 if the cell's window cannot be a time in Unix seconds, and otherwise 0.
+func (a Cell) untimed() uint64 {
+	if a.Window < MinTimedWindow || a.Window > MaxTimedWindow {
+		return 1
+	}
+	return 0
+}
+
 // A Place is where a run stands in its table. Within a cell, a higher position is newer.
 type Place struct {
 	Cell

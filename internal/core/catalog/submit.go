@@ -12,8 +12,10 @@ import (
 
 // Submitted jobs exist before any slot is free, so they need bounds of their own.
 const (
-	maxTableJobs       = 10_000
-	maxWaitingJobs     = 100_000 // In a shard.
+	maxTableJobs = 10_000
+	// Once a shard has this many waiting, only tables with fewer than reservedTableJobs may add more.
+	maxWaitingJobs     = 100_000
+	reservedTableJobs  = 16
 	submitRetryAfterMs = 500
 )
 
@@ -67,9 +69,9 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
 	case size > maxJobPackedBytes:
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, maxJobPackedBytes)
-	case t.jobs >= maxTableJobs || len(c.waiting) >= maxWaitingJobs:
-		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the table has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
-			t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
+	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
+		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
+			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
 		refusal.Refusal.RetryAfterMs = submitRetryAfterMs
 		return refusal
 	}

@@ -56,11 +56,12 @@ type tableState struct {
 	jobs, quarantined int64
 }
 
-type size struct{ runs, files, bytes, rows uint64 }
+type size struct{ runs, files, bytes, rows, untimedRuns uint64 }
 
 func (s *size) add(run *Run) {
 	s.runs++
 	s.bytes += run.Bytes
+	s.untimedRuns += run.untimed()
 	for f := range run.files() {
 		s.files++
 		s.rows += f.rows
@@ -113,7 +114,7 @@ func (t *tableState) Info() *tampv1.Table {
 	return &tampv1.Table{
 		Id: t.table, Spec: t.spec, Version: t.version,
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
-		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs),
+		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
 		Importing: t.importing, UnneededFiles: t.unneeded.files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,

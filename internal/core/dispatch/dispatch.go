@@ -6,6 +6,7 @@
 package dispatch
 
 import (
+	"container/heap"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ import (
 // A search for work stops after this many hints that came to nothing, so that the step loop goes on.
 const maxMisses = 2048
 
+// A claim passes over at most this many tables that its worker is backing off from.
+const maxPassed = 1024
+
 // Doors steer by an offer's rate, so it must show a change within a few entries.
 const rateMemory = 20 * time.Millisecond
 
@@ -32,11 +36,12 @@ type Dispatcher struct {
 	now     time.Duration
 	leading bool
 
-	tables  map[uint64]*table
-	formats []*format // By name.
-	turn    int       // Rotates among the formats of a poll.
-	resting *btree.BTreeG[*rest]
-	retries retries
+	tables   map[uint64]*table
+	formats  []*format // By name.
+	turn     int       // Rotates among the formats of a poll.
+	resting  *btree.BTreeG[*rest]
+	retries  retries
+	failures failures
 
 	waited time.Duration
 	misses int
@@ -46,8 +51,10 @@ type Dispatcher struct {
 // A format holds the tables that may have work for the workers that can merge it.
 type format struct {
 	name    string
-	turns   []*table // Next first. Taking turns is how tables share workers.
-	granted int      // To the first of them, in this turn.
+	queue   queue
+	granted int // To the first table of the queue, in this turn.
+	// What this shard adds to its tags to compare them with those of other shards.
+	offset time.Duration
 	// Hints, due retries and tentative grants: a rough count of the jobs that there are.
 	chances, tentative int
 	recent             float64 // Grants, each fading over rateMemory.
@@ -57,7 +64,7 @@ type format struct {
 type table struct {
 	*catalog.Table
 	format *format
-	queued bool // It is in its format's turns.
+	share
 
 	fresh     freshHints
 	resting   map[uint64]*rest // By position.
@@ -92,6 +99,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	d.now, d.misses = now, 0
 	d.wakeRested()
 	d.wakeRetries()
+	d.failures.prune(now)
 }
 
 func (d *Dispatcher) table(of *catalog.Table) *table {
@@ -112,22 +120,17 @@ func (d *Dispatcher) findFormat(name string) (int, bool) {
 	return slices.BinarySearchFunc(d.formats, name, func(f *format, name string) int { return strings.Compare(f.name, name) })
 }
 
-func (t *table) enqueue() {
-	if !t.queued {
-		t.queued = true
-		t.format.turns = append(t.format.turns, t)
-	}
-}
-
 // Offers returns the formats that have a job ready. It also reports whether it gave up looking, in
 // which case it should be asked again after SetTime.
 func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 	for _, f := range d.formats {
-		if c, ok := d.next(f); ok {
+		if c, ok := d.next(f, nil); ok {
 			// One hint may stand for a whole backlog, so the offer also grows with what was just taken.
 			jobs := min(max(f.chances+2*f.tentative, c.alike), 1<<30)
 			offers = append(offers, &wire.Offer{
 				Format: f.name, Jobs: uint32(jobs), Rate: uint32(f.recent / rateMemory.Seconds()), Prompt: d.now >= f.behindUntil,
+				Clock: int64(f.queue.clock + f.offset), Finish: int64(c.table.finish + f.offset),
+				Step: int64(c.table.weighed(c.table.expect(c.table.usualBytes))) / int64(f.queue.Len()),
 			})
 		}
 	}
@@ -136,6 +139,7 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 
 // A choice is a waiting job, or the inputs of a new one.
 type choice struct {
+	table  *table
 	job    uint64
 	hint   hint
 	inputs []catalog.Run
@@ -143,27 +147,45 @@ type choice struct {
 	alike  int          // About how many jobs the same stretch holds.
 }
 
-// next finds the job that should start next, and leaves its table first in turn.
-func (d *Dispatcher) next(f *format) (choice, bool) {
-	for len(f.turns) > 0 {
-		t := f.turns[0]
-		if job := d.dueRetry(t); job != 0 {
-			f.behindUntil = d.now + promptWait
-			return choice{job: job}, true
+// next finds the job that should start next, in a table that the worker may try. The worker may be nil.
+func (d *Dispatcher) next(f *format, w *failingWorker) (choice, bool) {
+	q := &f.queue
+	var passed []*table
+	defer func() {
+		for _, t := range passed {
+			t.enqueue() // As if it had been idle, so that the next claim gets further.
 		}
-		for h, ok := t.fresh.first(); ok; h, ok = t.fresh.first() {
-			if d.misses >= maxMisses {
-				return choice{}, false
-			}
-			if c, ok := d.examine(t, h); ok {
-				if d.now-c.hint.since > promptWait {
-					f.behindUntil = d.now + promptWait
-				}
-				return c, true
-			}
-			d.misses++
+	}()
+	for q.Len() > 0 && d.misses < maxMisses && len(passed) < maxPassed {
+		t := q.tables[0]
+		if !w.mayTry(d.now, t.ID()) {
+			passed = append(passed, t)
+		} else if c, ok := d.nextOf(t); ok {
+			c.table = t
+			return c, true
+		} else if d.misses >= maxMisses {
+			break
 		}
-		f.turns, f.granted, t.queued = f.turns[1:], 0, false
+		heap.Pop(q)
+		f.granted = 0
+	}
+	return choice{}, false
+}
+
+// nextOf finds the job that a table should start next.
+func (d *Dispatcher) nextOf(t *table) (choice, bool) {
+	if job := d.dueRetry(t); job != 0 {
+		t.format.behindUntil = d.now + promptWait
+		return choice{job: job}, true
+	}
+	for h, ok := t.fresh.first(); ok && d.misses < maxMisses; h, ok = t.fresh.first() {
+		if c, ok := d.examine(t, h); ok {
+			if d.now-c.hint.since > promptWait {
+				t.format.behindUntil = d.now + promptWait
+			}
+			return c, true
+		}
+		d.misses++
 	}
 	return choice{}, false
 }
@@ -171,7 +193,7 @@ func (d *Dispatcher) next(f *format) (choice, bool) {
 // Plan returns a grant for a claim, or nil. Its inputs count as reserved until Settle.
 // The claim is one of a batch of the given size.
 func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
-	names := claim.GetPoll().GetFormats()
+	names, w := claim.GetPoll().GetFormats(), d.failures.workers[claim.GetPoll().GetWorker()]
 	d.turn++
 	for n := range names {
 		i, found := d.findFormat(names[(d.turn+n)%len(names)])
@@ -179,13 +201,13 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			continue
 		}
 		f := d.formats[i]
-		c, ok := d.next(f)
+		c, ok := d.next(f, w)
 		if !ok {
 			continue
 		}
-		t := f.turns[0]
-		if f.granted++; f.granted >= turnLength(batch) {
-			f.turns, f.granted = append(f.turns[1:], t), 0
+		t := c.table
+		if claim.GetClockFormat() == f.name {
+			f.offset = max(f.offset, time.Duration(claim.GetClock())-t.finish)
 		}
 		f.tentative++
 		f.recent++
@@ -193,15 +215,36 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			Table: t.ID(), Job: c.job, Session: claim.GetSession(), Call: claim.GetCall(),
 			Worker: claim.GetPoll().GetWorker(), Build: claim.GetPoll().GetBuild(),
 		}
+		var bytes uint64
 		if c.job != 0 {
 			delete(d.retries.due, c.job)
+			bytes = d.catalog.Waiting(c.job).Bytes()
 		} else {
+			for i := range c.inputs {
+				bytes += c.inputs[i].Bytes
+			}
 			t.take(c, g)
 			d.waited = d.now - c.hint.since
+		}
+		w.tries(d.now, t.ID())
+		t.charge(bytes)
+		if f.granted++; f.granted >= turnLength(batch) {
+			f.granted = 0
+			t.requeue()
 		}
 		return g
 	}
 	return nil
+}
+
+// NoJob returns the outcome of a claim for which Plan had nothing. If there may be jobs that are only not for
+// this worker, it tells the door to offer them to others for a while.
+func (d *Dispatcher) NoJob(claim *wire.Claim) *wire.Outcome {
+	outcome := catalog.NoJob()
+	if d.failures.workers[claim.GetPoll().GetWorker()] != nil {
+		outcome.Refusal.RetryAfterMs = uint64(firstPause.Milliseconds())
+	}
+	return outcome
 }
 
 // Waited returns the age of the hint from which the last new job was planned. A hint that no slot was free
@@ -230,6 +273,7 @@ func (d *Dispatcher) Settle(g *wire.Grant) {
 	t.format.tentative--
 	if g.GetJob() != 0 {
 		if j := d.catalog.Waiting(g.GetJob()); j != nil && !d.retries.scheduled(j.ID) {
+			t.correct(0)
 			d.JobWaits(j)
 		}
 		return
@@ -239,6 +283,7 @@ func (d *Dispatcher) Settle(g *wire.Grant) {
 		failed = t.tentative.Set(position, false) || failed
 	}
 	if failed {
+		t.correct(0)
 		cell := catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}
 		d.runs = t.Around(catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}, 1, d.runs)
 		d.Freed(t.Table, d.runs)

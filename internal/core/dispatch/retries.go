@@ -53,7 +53,12 @@ func (d *Dispatcher) Lead() {
 }
 
 // Follow drops those plans. Every planned grant must still be settled.
-func (d *Dispatcher) Follow() { d.leading, d.retries = false, newRetries() }
+func (d *Dispatcher) Follow() {
+	d.leading, d.retries, d.failures = false, newRetries(), failures{}
+	for _, t := range d.tables {
+		t.running, t.expected = 0, 0
+	}
+}
 
 // JobWaits implements catalog.Observer.
 func (d *Dispatcher) JobWaits(j *catalog.Job) {
@@ -113,7 +118,7 @@ func backoff(trouble *wire.Trouble) time.Duration {
 		return quarantineRetry
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
 		return 0
-	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN:
+	case trouble.GetOutages() > 0:
 		return min(doubling(trouble.GetOutages()), maxOutageBackoff)
 	}
 	return doubling(trouble.GetStrikes())

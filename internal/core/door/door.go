@@ -69,6 +69,8 @@ type Session struct {
 	// It leaves this many of the jobs on offer to others, until then.
 	spared     int
 	spareUntil time.Duration
+	// It makes no claims in these shards until then.
+	avoidUntil map[*link]time.Duration
 }
 
 // New returns a member's door. Its boot number must be random and not 0.

@@ -83,7 +83,8 @@ func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 // spareRetry has a session that failed a job leave one on offer for a moment. It was heard last, so it would
 // otherwise get the retry too, though the fault may be its own, and it takes two workers to blame a file.
 func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
-	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT {
+	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT ||
+		cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT {
 		if now >= s.spareUntil {
 			s.spared, s.spareUntil = 0, now+spareFor
 		}
@@ -115,19 +116,19 @@ func (d *Door) claimFor(s *Session, group *slots) {
 			if l == nil {
 				return
 			}
-			l.claimFor(w, offer.GetFormat())
+			l.claimFor(w, offer.GetFormat(), d.latestClock(offer.GetFormat()))
 		}
 		group.waiters = slices.Delete(group.waiters, last, last+1)
 	}
 }
 
 // claimFor takes up the waiter's earlier claim if this shard has yet to answer it. A second would get a second job.
-func (l *link) claimFor(w *waiter, format string) {
+func (l *link) claimFor(w *waiter, format string, clock int64) {
 	if o := w.freed; o != nil && !o.answered && l.find(o.id) == o {
 		w.claim = o
 		return
 	}
-	w.claim = &op{command: w.command, waiter: w, format: format}
+	w.claim = &op{command: w.commandAt(format, clock), waiter: w, format: format}
 	l.claims[format]++
 	l.add(w.claim)
 }
@@ -156,6 +157,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	token := outcome.GetLease().GetToken()
 	switch {
 	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB:
+		w.session.avoid(l, d.now, outcome.GetRefusal().GetRetryAfterMs())
 		d.free(claim)
 	case !w.done && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
 		d.finish(w, catalog.NoJob()) // It was declined through another door.

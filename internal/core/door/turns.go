@@ -11,35 +11,100 @@ const (
 	shardTurn = 50 * time.Millisecond
 	// At this many jobs a second, a shard's leader is scarcer than workers are.
 	busyRate = 5000
+	// Shards whose virtual times are this close count as level, and take turns.
+	clockTolerance = int64(50 * time.Millisecond)
 )
 
-// linkWithWork picks the shard and the offer for a claim. Shards take turns, but a session stays with one for a
-// moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
-// go out in one message. Longer jobs see a new shard at each poll.
+// linkWithWork picks the shard and the offer for a claim, among those that are not ahead in their share of
+// slots. They take turns, but a session stays with one for a moment: with very short jobs, its slots' verdicts
+// and next grants then come from one log entry and go out in one message. Longer jobs see a new shard at each poll.
 func (d *Door) linkWithWork(s *Session, formats []string) (*link, *wire.Offer) {
 	if d.now >= s.spareUntil {
 		s.spared = 0
 	}
 	if s.link != nil && d.now < s.linkUntil {
-		if offer := s.link.offerFor(d.now, formats, s.spared); offer != nil {
+		if offer := d.fairOffer(s, s.link, formats); offer != nil {
 			return s.link, offer
 		}
 	}
 	var own *wire.Offer
 	for _, l := range d.links {
 		if l.leader == d.member && own == nil {
-			own = l.offerFor(d.now, formats, s.spared)
+			own = d.fairOffer(s, l, formats)
 		}
 	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		l := d.links[d.nextLink]
-		if offer := l.offerFor(d.now, formats, s.spared); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
+		if offer := d.fairOffer(s, l, formats); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l, offer
 		}
 	}
 	return nil, nil
+}
+
+// fairOffer returns a shard's offer for a session, unless another shard's next job of that format would finish
+// earlier in virtual time. So tables share slots by time whichever shards they are in. That matters only while
+// slots are what is scarce, so a busy shard or a crowded door skips the comparison.
+func (d *Door) fairOffer(s *Session, l *link, formats []string) *wire.Offer {
+	offer := l.offerFor(d.now, s, formats)
+	if offer == nil || offer.GetRate() >= busyRate || d.rest > 0 {
+		return offer
+	}
+	same := []string{offer.GetFormat()}
+	for _, other := range d.links {
+		if rival := other.offerFor(d.now, s, same); rival != nil && other.finish(rival)+clockTolerance < l.finish(offer) {
+			return nil
+		}
+	}
+	return offer
+}
+
+// finish returns the virtual time at which the job of one more claim would finish.
+func (l *link) finish(o *wire.Offer) int64 {
+	return o.GetFinish() + int64(l.claims[o.GetFormat()])*o.GetStep()
+}
+
+// latestClock returns the latest virtual time among the shards that offer a format. It is 0 if there is only
+// one of them, or if the door is too crowded to compare them.
+func (d *Door) latestClock(format string) (clock int64) {
+	if d.rest > 0 {
+		return 0
+	}
+	offers := 0
+	for _, l := range d.links {
+		for _, o := range l.offers {
+			if o.GetFormat() == format {
+				offers, clock = offers+1, max(clock, o.GetClock())
+			}
+		}
+	}
+	if offers < 2 {
+		return 0
+	}
+	return clock
+}
+
+// commandAt returns a waiter's claim with a clock. An earlier claim may still be on its way, so this is a copy.
+func (w *waiter) commandAt(format string, clock int64) *wire.Command {
+	if clock == 0 {
+		return w.command
+	}
+	old := w.command.GetClaim()
+	claim := &wire.Claim{Session: old.GetSession(), Call: old.GetCall(), Poll: old.GetPoll(), Clock: clock, ClockFormat: format}
+	return &wire.Command{Owner: w.command.GetOwner(), Op: &wire.Command_Claim{Claim: claim}}
+}
+
+// avoid keeps a session's claims from a shard whose jobs are not for its worker, as when it keeps failing them.
+func (s *Session) avoid(l *link, now time.Duration, ms uint64) {
+	if ms == 0 {
+		return
+	}
+	if s.avoidUntil == nil {
+		s.avoidUntil = map[*link]time.Duration{}
+	}
+	s.avoidUntil[l] = now + time.Duration(ms)*time.Millisecond
 }
 
 // wellServed reports whether another member's shard can lose its turn to one that this member leads, which
@@ -58,11 +123,11 @@ func wellServed(other, own *wire.Offer, crowded bool) bool {
 }
 
 // offerFor returns an offer that has a job left for one of the formats, or nil.
-func (l *link) offerFor(now time.Duration, formats []string, spared int) *wire.Offer {
+func (l *link) offerFor(now time.Duration, s *Session, formats []string) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return l.unclaimed(o) > spared && slices.Contains(formats, o.GetFormat())
+		return l.unclaimed(o) > s.spared && slices.Contains(formats, o.GetFormat())
 	})
-	if i < 0 || l.silent(now) {
+	if i < 0 || l.silent(now) || now < s.avoidUntil[l] {
 		return nil
 	}
 	return l.offers[i]

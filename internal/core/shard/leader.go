@@ -203,7 +203,7 @@ func (l *leader) appendGrants(requests []request) []request {
 			grant = l.dispatcher.Plan(claim, n)
 		}
 		if grant == nil {
-			l.answer(r, catalog.NoJob())
+			l.answer(r, l.dispatcher.NoJob(claim))
 			continue
 		}
 		if grant.GetJob() == 0 {

@@ -198,7 +198,7 @@ func describeRuns(c *catalog.Catalog) (out string) {
 // describeTables gives what the passing of time does not change.
 func describeTables(c *catalog.Catalog) (out string) {
 	for table := range c.TablesAfter(0) {
-		out += line("table", table.ID(), table.Spec(), table.Retention(), slices.Collect(table.Image().Sequences))
+		out += line("table", table.ID(), table.Spec(), released(table.Retention()), slices.Collect(table.Image().Sequences))
 	}
 	return out + describeRuns(c)
 }
@@ -209,7 +209,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	status := &tampv1.ShardStatus{}
 	c.Describe(status)
 	out := describeTables(c) + line("settings", c.Settings()) + line("credentials", c.Credentials()) +
-		line("backups", c.Backups()) + line("status", status) + line("time", c.TimeMs(), c.Incarnation())
+		line("backups", c.Backups()) + line("status", released(status)) + line("time", c.TimeMs(), c.Incarnation())
 	for table := range c.TablesAfter(0) {
 		var forced []uint64
 		for run := range table.Runs {
@@ -217,7 +217,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 				forced = append(forced, run.Position)
 			}
 		}
-		out += line("hashes", hashes(c, table)...) + line("info", table.Info()) + line("forced", forced) + line("known", slices.Sorted(table.Known))
+		out += line("hashes", hashes(c, table)...) + line("info", released(table.Info())) + line("forced", forced) + line("known", slices.Sorted(table.Known))
 	}
 	for table := range c.WithUnneeded(0) {
 		out += line("unneeded", slices.Collect(table.Image().Unneeded(1<<20)))

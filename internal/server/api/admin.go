@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -31,8 +29,8 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.mayAlter(ctx, req); err != nil {
 		return nil, err
 	}
-	if err := retention.CheckCutoff(req.Retention, time.Now()); err != nil {
-		return nil, badRequest(err)
+	if err := s.checkRetention(ctx, req); err != nil {
+		return nil, err
 	}
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 	return outcome.GetTable(), err

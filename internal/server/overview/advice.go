@@ -140,7 +140,7 @@ func (c *cluster) warn() {
 		warn(`Failing again and again: %s. See "tamp jobs --failing".`, english.Plural(int(n), "job", ""))
 	}
 	if n := t.StalledRetentions; n > 0 {
-		warn(`Nothing expires in %s, because a clock has jumped or the cluster was down for long. See "Retention has stalled" in the runbook.`,
+		warn(`Nothing expires in %s, because of a restore, an override, a long outage or a clock that has jumped. See "Retention has stalled" in the runbook.`,
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {

@@ -144,7 +144,9 @@ type Policy struct {
 	// Ingest leases are refused while the backlog is above this. Default 250,000.
 	MaxBacklogRuns uint64 `protobuf:"varint,5,opt,name=max_backlog_runs,json=maxBacklogRuns,proto3" json:"max_backlog_runs,omitempty"`
 	// Tamp plans no jobs, and the engine submits its own.
-	OwnPlanner    *bool `protobuf:"varint,10,opt,name=own_planner,json=ownPlanner,proto3,oneof" json:"own_planner,omitempty"`
+	OwnPlanner *bool `protobuf:"varint,10,opt,name=own_planner,json=ownPlanner,proto3,oneof" json:"own_planner,omitempty"`
+	// When slots are scarce, tables share them by time, in proportion to this. At most 1,000. Default 1.
+	Weight        uint32 `protobuf:"varint,70,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Policy) GetOwnPlanner() bool {
 		return *x.OwnPlanner
 	}
 	return false
+}
+
+func (x *Policy) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // The part of a table that its owner chooses.
@@ -331,7 +340,9 @@ type Table struct {
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
-	Exported      bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
+	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
+	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
+	UntimedRuns   uint64 `protobuf:"varint,70,opt,name=untimed_runs,json=untimedRuns,proto3" json:"untimed_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,14 +503,26 @@ func (x *Table) GetExported() bool {
 	return false
 }
 
+func (x *Table) GetUntimedRuns() uint64 {
+	if x != nil {
+		return x.UntimedRuns
+	}
+	return 0
+}
+
 // How long a table keeps its windows, which it reads as Unix seconds.
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 turns retention off.
 	Seconds uint64 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// Windows below this are dropped, and writes to them are invalid. Whoever sets retention gives the
-	// first cutoff: the time now, less seconds. The shard's leader then moves it on.
-	Cutoff        int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// first cutoff: the time now, less seconds and window_seconds. The shard's leader then moves it on.
+	Cutoff int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// How long a window is, if it is named by its start. The period then counts from the window's end.
+	WindowSeconds uint64 `protobuf:"varint,3,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	// The cutoff stands still. A restore or an override sets this, since it may bring back a retention that had been
+	// lengthened or turned off. Setting the retention again resumes it.
+	Paused        bool `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +569,20 @@ func (x *Retention) GetCutoff() int64 {
 		return x.Cutoff
 	}
 	return 0
+}
+
+func (x *Retention) GetWindowSeconds() uint64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
+func (x *Retention) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 // How far a producer has come in a table.
@@ -1098,7 +1135,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\xec\x01\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\x84\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1107,7 +1144,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x10max_backlog_runs\x18\x05 \x01(\x04R\x0emaxBacklogRuns\x12$\n" +
 	"\vown_planner\x18\n" +
 	" \x01(\bH\x00R\n" +
-	"ownPlanner\x88\x01\x01B\x0e\n" +
+	"ownPlanner\x88\x01\x01\x12\x16\n" +
+	"\x06weight\x18F \x01(\rR\x06weightB\x0e\n" +
 	"\f_own_planner\"\xba\x01\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1115,7 +1153,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xa7\x04\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xca\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1136,10 +1174,13 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
-	"\bexported\x18\x10 \x01(\bR\bexported\"=\n" +
+	"\bexported\x18\x10 \x01(\bR\bexported\x12!\n" +
+	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\":\n" +
+	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +
+	"\x0ewindow_seconds\x18\x03 \x01(\x04R\rwindowSeconds\x12\x16\n" +
+	"\x06paused\x18\x04 \x01(\bR\x06paused\":\n" +
 	"\bSequence\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb0\x01\n" +

@@ -49,6 +49,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OwnPlanner != nil {
 		i--
 		if *m.OwnPlanner {
@@ -185,6 +192,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntimedRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedRuns))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UnneededFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnneededFiles))
@@ -344,6 +358,21 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Paused {
+		i--
+		if m.Paused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.WindowSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowSeconds))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Cutoff != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cutoff))
@@ -847,6 +876,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.OwnPlanner != nil {
 		n += 2
 	}
+	if m.Weight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Weight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -942,6 +974,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.UnneededFiles != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnneededFiles))
 	}
+	if m.UntimedRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedRuns))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -957,6 +992,12 @@ func (m *Retention) SizeVT() (n int) {
 	}
 	if m.Cutoff != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cutoff))
+	}
+	if m.WindowSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WindowSeconds))
+	}
+	if m.Paused {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1301,6 +1342,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.OwnPlanner = &b
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1934,6 +1994,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntimedRuns", wireType)
+			}
+			m.UntimedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntimedRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2023,6 +2102,45 @@ func (m *Retention) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowSeconds", wireType)
+			}
+			m.WindowSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,153 @@
+package dispatch
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+)
+
+// Tables share slots by time, as in weighted fair queueing. A grant adds the job's expected duration, over
+// the table's weight, to the table's tag, and the end of the attempt corrects that by what it really took.
+// The table whose tag would be lowest after its next job goes first. So a table of short jobs gets many for
+// each long job of another, and a table that needs less than its share is served at once.
+
+const (
+	// A table's jobs are expected to take at least this long until one has ended. A guess that is too
+	// low would let it take every slot before the first correction.
+	firstGuess = time.Second
+	// They are also expected to merge no faster than this.
+	guessedBytesPerSecond = 100 << 20
+	// Every job is taken to cost as much as merging this many more bytes.
+	jobOverheadBytes = 1 << 20
+	// An attempt that fails counts as at least this long, which puts a failing table behind the sound ones.
+	failureCharge = time.Second
+)
+
+// A share is a table's account of slot time.
+type share struct {
+	tag time.Duration
+	// The tag after one more usual job. It orders the queue, so it changes only with a call to heap.Fix.
+	finish time.Duration
+	// The order of arrival in the queue, which breaks ties.
+	ticket uint64
+	// The table's index in the queue, plus one. It is 0 for a table that is not queued.
+	slot int
+
+	// Moving averages over the attempts that committed. They are 0 before the first.
+	usualTime  time.Duration
+	usualBytes uint64
+	// The attempts that this leader granted and that have not ended, and what they were expected to take.
+	running  int
+	expected time.Duration
+}
+
+// A queue holds the tables of a format that may have work. It is a heap, with the next to be served first.
+type queue struct {
+	tables  []*table
+	tickets uint64
+	// The tag at which the last job started. A table that was idle joins here, so it saves up no credit.
+	clock time.Duration
+}
+
+func (q *queue) Len() int { return len(q.tables) }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := &q.tables[i].share, &q.tables[j].share
+	return a.finish < b.finish || (a.finish == b.finish && a.ticket < b.ticket)
+}
+
+func (q *queue) Swap(i, j int) {
+	q.tables[i], q.tables[j] = q.tables[j], q.tables[i]
+	q.tables[i].slot, q.tables[j].slot = i+1, j+1
+}
+
+func (q *queue) Push(x any) {
+	t := x.(*table)
+	q.tables = append(q.tables, t)
+	t.slot = len(q.tables)
+}
+
+func (q *queue) Pop() any {
+	last := len(q.tables) - 1
+	t := q.tables[last]
+	q.tables, t.slot = q.tables[:last], 0
+	return t
+}
+
+// enqueue gives a table that may have work a place in its format's queue.
+func (t *table) enqueue() {
+	if t.slot == 0 {
+		q := &t.format.queue
+		t.tag = max(t.tag, q.clock)
+		t.takeTicket()
+		heap.Push(q, t)
+	}
+}
+
+// requeue moves a table to where its tag now puts it.
+func (t *table) requeue() {
+	if t.slot != 0 {
+		t.takeTicket()
+		heap.Fix(&t.format.queue, t.slot-1)
+	}
+}
+
+func (t *table) takeTicket() {
+	q := &t.format.queue
+	q.tickets++
+	t.ticket, t.finish = q.tickets, t.tag+t.weighed(t.usualTime)
+}
+
+func (t *table) weighed(d time.Duration) time.Duration {
+	return d / time.Duration(max(1, t.Spec().GetPolicy().GetWeight()))
+}
+
+// expect guesses how long a job of some bytes will hold its slot.
+func (s *share) expect(bytes uint64) time.Duration {
+	if s.usualTime == 0 {
+		return max(firstGuess, time.Duration(float64(time.Second)*min(float64(bytes)/guessedBytesPerSecond, 3600)))
+	}
+	ratio := float64(bytes+jobOverheadBytes) / float64(s.usualBytes+jobOverheadBytes)
+	return time.Duration(min(float64(s.usualTime)*ratio, float64(time.Hour)))
+}
+
+// charge accounts for a job that is being granted.
+func (t *table) charge(bytes uint64) {
+	expected := t.expect(bytes)
+	t.format.queue.clock = t.tag
+	t.tag += t.weighed(expected)
+	t.running++
+	t.expected += expected
+}
+
+// correct replaces what one attempt was expected to take by what it took. Attempts are not told apart, since
+// their expectations add up to the same.
+func (t *table) correct(took time.Duration) {
+	if t.running == 0 {
+		return // An earlier leader granted it.
+	}
+	expected := t.expected / time.Duration(t.running)
+	t.running--
+	t.expected -= expected
+	t.tag += t.weighed(took - expected)
+	t.requeue()
+}
+
+// AttemptEnded implements catalog.Observer.
+func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
+	if !d.leading {
+		return
+	}
+	t, took := d.table(j.Table), max(time.Millisecond, time.Duration(end.TookMs)*time.Millisecond)
+	switch {
+	case end.Committed && t.usualTime == 0:
+		t.usualTime, t.usualBytes = took, j.Bytes()
+	case end.Committed:
+		t.usualTime, t.usualBytes = (3*t.usualTime+took)/4, (3*t.usualBytes+j.Bytes())/4
+	case end.Failed():
+		took = max(took, failureCharge)
+	}
+	t.correct(took)
+	d.failures.note(d.now, j.Worker(), t.ID(), end)
+}

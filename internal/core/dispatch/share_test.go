@@ -1,0 +1,128 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// pass moves the node's clock and shard time on together.
+func (r *rig) pass(d time.Duration) {
+	r.SetTime(r.now + d)
+	r.catalog.Apply(&wire.Entry{TimeMs: r.now.Milliseconds()})
+}
+
+func tableOf(job *wire.Outcome) string { return job.GetLease().GetTable().GetName() }
+
+// work keeps some slots busy for a time, and returns how many jobs each table finished.
+func (r *rig) work(slots int, lasting time.Duration, takes map[string]time.Duration) map[string]int {
+	type attempt struct {
+		job  *wire.Outcome
+		ends time.Duration
+	}
+	var running []attempt
+	done := map[string]int{}
+	for end := r.now + lasting; r.now < end; r.pass(10 * time.Millisecond) {
+		running = slices.DeleteFunc(running, func(a attempt) bool {
+			if a.ends <= r.now {
+				r.merge(a.job)
+				done[tableOf(a.job)]++
+			}
+			return a.ends <= r.now
+		})
+		for len(running) < slots {
+			job := r.start()
+			if job == nil {
+				break
+			}
+			running = append(running, attempt{job, r.now + takes[tableOf(job)]})
+		}
+	}
+	return done
+}
+
+func TestTablesShareSlotsByTimeAndByWeight(t *testing.T) {
+	r := newRig(t, nil, "t", "short", "long")
+	r.alterNow(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{Weight: 2}})
+	takes := map[string]time.Duration{"t": time.Second, "short": 100 * time.Millisecond, "long": 4 * time.Second}
+	for name := range takes {
+		for window := range int64(2500) {
+			r.ingest(name, window, ones(10)...)
+		}
+	}
+	done := r.work(8, 100*time.Second, takes)
+	for name, slots := range map[string]float64{"t": 4, "short": 2, "long": 2} {
+		if held := float64(done[name]) * takes[name].Seconds() / 100; held < 0.9*slots || held > 1.1*slots {
+			t.Errorf("table %s held %.2f slots on average, and its share is %.0f", name, held, slots)
+		}
+	}
+}
+
+func TestABrokenWorkerIsKeptFromATableThatOthersStillMerge(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(5000)...)
+	for failed := 0; failed < 40; r.pass(10 * time.Millisecond) {
+		if job := r.grant(r.plan("broken")); job != nil {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+			failed++
+			r.merge(r.grant(r.plan("sound")))
+		}
+	}
+	if r.now < 30*time.Second {
+		t.Fatalf("it failed 40 jobs in %v", r.now)
+	}
+}
+
+func TestFailingTablesDoNotDelayASoundOne(t *testing.T) {
+	names := []string{"sound"}
+	for i := range 300 {
+		names = append(names, fmt.Sprint("broken", i))
+	}
+	r := newRig(t, nil, names...)
+	for _, name := range names[1:] {
+		r.ingest(name, 0, ones(100)...)
+	}
+	for ; r.now < 10*time.Second; r.pass(100 * time.Millisecond) {
+		for job := r.start(); job != nil; job = r.start() {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+		}
+	}
+	r.ingest("sound", 0, ones(10)...)
+	if job := r.start(); tableOf(job) != "sound" {
+		t.Fatalf("the next job is %v", job)
+	}
+}
+
+func TestAWorkersOwnFaultCostsAJobNoAttempt(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	for ; r.now < time.Minute; r.pass(time.Second) {
+		for job := r.start(); job != nil; job = r.start() {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT, "")
+		}
+	}
+	r.pass(maxOutageBackoff)
+	if job := r.start(); len(inputs(job)) != 10 {
+		t.Fatalf("the job is now %v", job)
+	}
+}
+
+func TestAResultThatIsTooLargeGetsALargerTarget(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{TargetFileBytes: 1000}, "t")
+	r.ingest("t", 0, ones(20)...)
+	for _, want := range []uint64{1000, 8000, 64_000} {
+		job := r.start()
+		if got := job.GetLease().GetTable().GetPolicy().GetTargetFileBytes(); got != want || len(inputs(job)) != 10 {
+			t.Fatalf("the target is %d, not %d, for %d inputs", got, want, len(inputs(job)))
+		}
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE, "")
+	}
+	r.merge(r.start())
+	if got := r.start().GetLease().GetTable().GetPolicy().GetTargetFileBytes(); got != 1000 {
+		t.Fatalf("the next job's target is %d", got)
+	}
+}

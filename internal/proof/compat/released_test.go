@@ -1,0 +1,23 @@
+package compat
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// These describe a table in ways that the release which wrote the fixtures did not.
+var laterFields = []protoreflect.FullName{"tamp.v1.Table.untimed_runs", "tamp.v1.Retention.paused"}
+
+// released returns a copy of a message without the later fields.
+func released[M proto.Message](m M) M {
+	m = proto.CloneOf(m)
+	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		if slices.Contains(laterFields, field.FullName()) {
+			m.ProtoReflect().Clear(field)
+		}
+		return true
+	})
+	return m
+}

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/retention"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// checkRetention refuses a retention that does not fit this node's clock, or the table's windows.
+func (s *Service) checkRetention(ctx context.Context, req *tampv1.AlterTableRequest) error {
+	if req.GetRetention().GetSeconds() == 0 {
+		return nil
+	}
+	if err := retention.CheckCutoff(req.GetRetention(), time.Now()); err != nil {
+		return badRequest(err)
+	}
+	found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.GetTable()})
+	if err != nil {
+		return err
+	}
+	if err := retention.CheckWindows(req.GetRetention(), found.GetTable()); err != nil {
+		return badRequest(err)
+	}
+	return nil
+}
