@@ -80,15 +80,22 @@ func TestPythonMerger(t *testing.T) {
 			}
 			r.ingest("good", sorted(rows))
 		}
-		var runs []*tampv1.Run
-		r.until("one run is left", func() bool {
-			listing, err := r.client.List(ctx, &tampv1.ListFilesRequest{Table: "good"})
-			r.check(err)
-			runs = listing.GetRuns()
-			return len(runs) == 1
+		run := r.onlyRun("good")
+		if got := r.read(run); got != strings.Join(sorted(want), "") || len(run.GetFiles()) < 2 {
+			t.Fatalf("the %d files hold\n%s\nwant\n%s", len(run.GetFiles()), got, sorted(want))
+		}
+	})
+
+	t.Run("keeps equal keys in order of arrival", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		_, err := r.client.CreateTable(ctx, &tampv1.TableSpec{
+			Name: "log", Format: "lines", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Policy: &tampv1.Policy{FanIn: 2},
 		})
-		if got := r.read(runs[0]); got != strings.Join(sorted(want), "") || len(runs[0].GetFiles()) < 2 {
-			t.Fatalf("the %d files hold\n%s\nwant\n%s", len(runs[0].GetFiles()), got, sorted(want))
+		r.check(err)
+		r.ingest("log", []string{"a\t1\n", "a\t2\n"})
+		r.ingest("log", []string{"a\t3\n"})
+		if got := r.read(r.onlyRun("log")); got != "a\t1\na\t2\na\t3\n" {
+			t.Fatalf("the merged file holds %q", got)
 		}
 	})
 
@@ -137,6 +144,18 @@ func (r rig) ingest(table string, lines []string) (path string) {
 	_, err = ingest.Commit(r.ctx, &tampv1.Run{Files: []*tampv1.File{file}})
 	r.check(err)
 	return file.GetPath()
+}
+
+// onlyRun waits until a table is merged.
+func (r rig) onlyRun(table string) *tampv1.Run {
+	var runs []*tampv1.Run
+	r.until("one run is left", func() bool {
+		listing, err := r.client.List(r.ctx, &tampv1.ListFilesRequest{Table: table})
+		r.check(err)
+		runs = listing.GetRuns()
+		return len(runs) == 1
+	})
+	return runs[0]
 }
 
 func (r rig) read(run *tampv1.Run) string {

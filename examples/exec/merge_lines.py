@@ -82,13 +82,13 @@ def read_run(run: Run) -> Iterator[Row]:
 
 def merge(job: Job, drops: Drops) -> Iterator[Row]:
     """Yields the rows to keep, and counts each of the others as it is dropped."""
-    # Runs come oldest first and heapq.merge is stable, so reversing puts a key's newest row first.
-    rows = heapq.merge(*map(read_run, reversed(job["runs"])), key=lambda row: row.key)
+    # Runs come oldest first and heapq.merge is stable, so equal keys come in order of arrival.
+    rows = heapq.merge(*map(read_run, job["runs"]), key=lambda row: row.key)
     if job["merge_rule"] == "append_only":
         yield from rows
         return
     for _, versions in itertools.groupby(rows, key=lambda row: row.key):
-        newest, *hidden = versions
+        *hidden, newest = versions
         for row in hidden:
             drops.overwritten += 1
             drops.digest = add_hash(drops.digest, row)

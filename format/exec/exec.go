@@ -27,7 +27,8 @@ const DefaultTimeout = 30 * time.Minute
 // downloads is how many of a job's inputs are fetched at once.
 const downloads = 4
 
-var plainName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
+// plainName is a name that the collector knows for Tamp's own. It would never delete an output with another.
+var plainName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
 // Merger runs a program once for each attempt. It is a [worker.Merger].
 type Merger struct {
@@ -76,12 +77,16 @@ func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	if err != nil {
 		return worker.Result{}, err
 	}
-	stdout, err := m.run(ctx, stdin, filepath.Join(dir, "tmp"), task.Progress)
+	var atExit string
+	stdout, err := m.run(ctx, stdin, filepath.Join(dir, "tmp"), task.Progress, func() { atExit = folderState(outputs) })
 	if err != nil {
 		return worker.Result{}, err
 	}
 	result, err := parseResult(stdout, job)
 	if err != nil {
+		return worker.Result{}, err
+	}
+	if err := checkUnchanged(outputs, atExit); err != nil {
 		return worker.Result{}, err
 	}
 	merged := worker.Result{Drops: &tampv1.Drops{
@@ -94,7 +99,8 @@ func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 		}
 		merged.Files = append(merged.Files, file)
 	}
-	return merged, nil
+	// A writer that left the program's process group shows only here.
+	return merged, checkUnchanged(outputs, atExit)
 }
 
 func makeFolder() (string, error) {
@@ -166,5 +172,6 @@ func upload(ctx context.Context, task *worker.Task, outputs *os.Root, output out
 		return nil, err
 	}
 	file.Rows, file.MinKey, file.MaxKey, file.Digest, file.Blob = output.Rows, output.MinKey, output.MaxKey, output.Digest, output.Blob
+	file.Tombstones = output.Tombstones
 	return file, nil
 }

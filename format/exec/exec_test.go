@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -94,30 +95,57 @@ func TestMisbehavingProgramFailsItsAttemptAndUploadsNothing(t *testing.T) {
 	}
 	for script, want := range map[string]string{
 		`seq 9999 >&2; echo last words >&2; exit 3`: `last words"`,
-		`kill -9 $$`:                      "killed",
-		`true`:                            "one JSON result",
-		`echo starting; result x`:         `"starting`,
-		`result x; echo done`:             "text follows",
-		`echo '{"outputs":[]}'`:           "unknown field",
-		`echo '{}'`:                       `no "files"`,
-		`yes`:                             "printed more than",
-		`result x`:                        "did not write",
-		`result ../in/0-0.txt`:            "must be a name",
-		`result "$1/x"`:                   "must be a name",
-		`result ..`:                       "must be a name",
-		`mkfifo "$out/x"; result x`:       "not a regular file",
-		`mkdir "$out/x"; result x`:        "not a regular file",
-		`ln -s "$1/x" "$out/x"; result x`: "not a regular file",
-		`rmdir "$out"; ln -s "$1" "$out"; result x`:                              "did not write",
-		`echo '{"files":[{"name":"x"}]}'`:                                        "min_key",
-		`echo '{"bad_input":{"path":"new"}}'`:                                    "not the path",
-		`echo '{"files":[{"name":"x","min_key":"","max_key":""},{"name":"x"}]}'`: "twice",
+		`kill -9 $$`:              "killed",
+		`true`:                    "one JSON result",
+		`echo starting; result x`: `"starting`,
+		`result x; echo done`:     "text follows",
+		`echo '{"outputs":[]}'`:   "unknown field",
+		`echo '{}'`:               `no "files"`,
+		`yes`:                     "printed more than",
+		`result x`:                "did not write",
+		`result ../in/0-0.txt`:    "must be a name",
+		`result "$1/x"`:           "must be a name",
+		`n=$(seq -s '' 40); echo >"$out/$n"; result $n`:        "up to 64",
+		`echo >"$out/x"; sleep 600 >/dev/null 2>&1 & result x`: "left a process running",
+		`result ..`:                                 "must be a name",
+		`mkfifo "$out/x"; result x`:                 "not a regular file",
+		`mkdir "$out/x"; result x`:                  "not a regular file",
+		`ln -s "$1/x" "$out/x"; result x`:           "not a regular file",
+		`rmdir "$out"; ln -s "$1" "$out"; result x`: "did not write",
+		`echo '{"files":[{"name":"x"}]}'`:           "min_key",
+		`echo '{"bad_input":{"path":"new"}}'`:       "not the path",
+		`echo '{"files":[{"name":"x","rows":1,"min_key":"","max_key":""},{"name":"x"}]}'`: "twice",
 	} {
 		_, store, err := merge(t.Context(), t, 0, script, outside)
 		_, bad := errors.AsType[*worker.BadInputError](err)
 		if err == nil || bad || !strings.Contains(err.Error(), want) || store.Object("t/9-x") != nil {
 			t.Errorf("%s: got %v, want %q", script, err, want)
 		}
+	}
+}
+
+// appendingStore adds to the job's output while it is uploaded, as a writer that has left the process group would.
+type appendingStore struct{ *memstore.Store }
+
+func (s appendingStore) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
+	outputs, err := filepath.Glob(filepath.Join(os.TempDir(), "*", "out", "x"))
+	if err != nil || len(outputs) != 1 {
+		return fmt.Errorf("found the outputs %q: %w", outputs, err)
+	}
+	return errors.Join(s.Store.Put(ctx, path, body, size), os.WriteFile(outputs[0], []byte("a\nb\n"), 0o600))
+}
+
+func TestAnOutputThatIsStillBeingWrittenFailsTheAttempt(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	store := memstore.New()
+	store.SetObject("../old.txt", []byte("a\n"))
+	store.SetObject("new.$(x)", []byte("b\n"))
+	merger, err := New([]string{"sh", "-c", prelude + `echo a >"$out/x"; result x`}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := merger.Merge(t.Context(), newTask(appendingStore{store})); err == nil || !strings.Contains(err.Error(), "changed after it exited") {
+		t.Fatal(err)
 	}
 }
 

@@ -36,11 +36,12 @@ type run struct {
 
 // Digests are decimal strings, because many JSON readers round numbers above 2^53.
 type contents struct {
-	Rows   uint64  `json:"rows"`
-	MinKey []byte  `json:"min_key"`
-	MaxKey []byte  `json:"max_key"`
-	Digest *uint64 `json:"digest,string,omitempty"`
-	Blob   []byte  `json:"blob,omitempty"`
+	Rows       uint64  `json:"rows"`
+	MinKey     []byte  `json:"min_key"`
+	MaxKey     []byte  `json:"max_key"`
+	Digest     *uint64 `json:"digest,string,omitempty"`
+	Blob       []byte  `json:"blob,omitempty"`
+	Tombstones *uint64 `json:"tombstones,omitempty"`
 }
 
 type input struct {
@@ -88,7 +89,7 @@ func describe(task *worker.Task, dir string) *job {
 				contents: contents{
 					// An empty key is "", where a nil one would be null.
 					Rows: file.GetRows(), MinKey: append([]byte{}, file.GetMinKey()...), MaxKey: append([]byte{}, file.GetMaxKey()...),
-					Digest: file.Digest, Blob: file.GetBlob(),
+					Digest: file.Digest, Blob: file.GetBlob(), Tombstones: file.Tombstones,
 				},
 			}
 		}
@@ -126,9 +127,11 @@ func parseResult(stdout []byte, j *job) (*result, error) {
 	for _, output := range r.Files {
 		switch name := output.Name; {
 		case !plainName.MatchString(name) || name == "." || name == "..":
-			return nil, fmt.Errorf("the merger's output %.200q must be a name in output_dir, of letters, digits, '.', '_' and '-'", name)
+			return nil, fmt.Errorf("the merger's output %.200q must be a name in output_dir, of up to 64 letters, digits, '.', '_' and '-'", name)
 		case named[name]:
 			return nil, fmt.Errorf("the merger named the output %s twice", name)
+		case output.Rows == 0 && output.MinKey != nil:
+			return nil, fmt.Errorf(`the merger's output %s has no "rows"; leave out a file that has none`, name)
 		case output.MinKey == nil || output.MaxKey == nil:
 			return nil, fmt.Errorf(`the merger's output %s needs "min_key" and "max_key"`, name)
 		}

@@ -17,14 +17,15 @@ const (
 	maxResultBytes = 4 << 20
 	// This much of the end of standard error explains a failure.
 	stderrBytes = 600
-	// strayWait is how long the program's children may hold its output open once it has exited.
+	// strayWait is how long the program's children may go on, or hold its output open, once it has exited.
 	strayWait = time.Second
 	// While the program runs, its time limit stands in for the cluster's no-progress limit.
 	progressInterval = 100 * time.Millisecond
 )
 
-// run runs the program and returns what it printed. No process of its group outlives the call.
-func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress func()) ([]byte, error) {
+// run runs the program and returns what it printed. It calls exited as soon as the program has.
+// No process of its group outlives the call.
+func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress, exited func()) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, m.timeout, fmt.Errorf("it ran past its time limit of %v", m.timeout))
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
@@ -51,12 +52,16 @@ func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress
 		return nil, fmt.Errorf("the merger did not start: %w", err)
 	}
 	err := cmd.Wait()
+	exited()
+	if err == nil {
+		err = awaitGroup(cmd.Process.Pid)
+	}
 	_ = killGroup() // The group is usually empty by now.
 	switch {
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	case errors.Is(err, exec.ErrWaitDelay):
-		err = errors.New("it exited and left a process running")
+		err = errStray
 	case err == nil:
 		return stdout.data, nil
 	}

@@ -29,6 +29,7 @@ const (
 type importCmd struct {
 	Manifest   string `arg:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
 	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
+	Edited     bool   `commandLineOnly:"" help:"Take an export whose lines you have changed. Otherwise one with lost, moved or changed lines is refused."`
 	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check that each object is in the store at its size, which takes a request for each. On by default."`
 	connectFlags
 }
@@ -110,7 +111,7 @@ func (c *importCmd) read(out *console, conn *connection) ([]*importing, error) {
 		defer file.Close()
 		from = file
 	}
-	read, err := manifest.Read(from, conn.node.GetSettings().GetRoot())
+	read, err := manifest.Read(from, conn.node.GetSettings().GetRoot(), c.Edited)
 	if err == nil && len(read) == 0 {
 		err = errors.New("the manifest names no table")
 	}

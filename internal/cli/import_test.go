@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/server/servertest"
 )
+
+var lineCheck = regexp.MustCompile(`,"check":"[0-9a-f]{8}"`)
 
 type importRig struct {
 	*testing.T
@@ -19,7 +22,7 @@ type importRig struct {
 func (r importRig) run(stdin string, args ...string) (string, error) {
 	var out strings.Builder
 	err := Run(r.Context(), append(args, "--cluster", r.address), strings.NewReader(stdin), &out, io.Discard)
-	return out.String(), err
+	return lineCheck.ReplaceAllString(out.String(), ""), err
 }
 
 // expect takes a failure's message as the output.

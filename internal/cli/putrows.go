@@ -87,7 +87,8 @@ func (c *putCmd) readRows(ctx context.Context, out *console, batch *rowBatch) er
 			return err
 		}
 	}
-	if batch.rows == 0 {
+	// A producer's empty batch uses up its number, so that the next can follow.
+	if batch.rows == 0 && c.Producer == "" {
 		return errors.New("the input has no rows")
 	}
 	return nil
@@ -155,7 +156,7 @@ func (b *rowBatch) checkDeletes(ctx context.Context, conn *connection) error {
 // upload writes one run for each cell that has rows.
 func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 	f, err := formatOf(ingest.Table)
-	if err != nil {
+	if err != nil || b.rows == 0 {
 		return nil, err
 	}
 	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, store, ingest), f)

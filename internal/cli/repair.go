@@ -73,11 +73,12 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 type tableReplaceFileCmd struct {
 	tableArg
 	Pairs []string `arg:"" name:"path-and-copy" anyBytes:"" help:"A bad file's path, then a local file with the same rows. Repeat both for each bad file of the run."`
+	Yes   bool     `short:"y" commandLineOnly:"" help:"Take a copy on your word, where no digest or checksum shows that it has the same rows."`
 	connectFlags
 }
 
 func (*tableReplaceFileCmd) Help() string {
-	return "The quarantined run is written afresh, from the copies and its other files, and takes the old one's place. No row is lost."
+	return "The quarantined run is written afresh, from the copies and its other files, and takes the old one's place. A copy must have the old file's digest or checksum."
 }
 
 func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
@@ -108,6 +109,10 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 			}
 			if err != nil {
 				return fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
+			}
+			if doubt := doubtAbout(table.Spec, old, files[i]); copies[old.Path] != "" && doubt != "" && !c.Yes {
+				return fmt.Errorf("nothing was changed: nothing shows that %s has the rows of %q, since %s. If you know that it has, add --yes",
+					copies[old.Path], old.Path, doubt)
 			}
 		}
 		commitCtx, cancel := conn.bound(ctx)
@@ -143,8 +148,22 @@ func rewrite(ctx context.Context, task *worker.Task, number int, old *tampv1.Fil
 		return nil, err
 	}
 	file := proto.CloneOf(old)
-	file.Path, file.Bytes = stored.Path, stored.Bytes
+	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
 	return file, nil
+}
+
+// doubtAbout says why a copy that has passed checkCopy could still hold other rows, or nothing if it cannot.
+func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
+	_, notBuiltIn := formatOf(spec)
+	switch {
+	case notBuiltIn == nil && (old.Digest != nil || old.ColumnDigest != nil):
+		return ""
+	case old.Checksum == nil:
+		return "the old file has no digest that can be checked here, and no checksum"
+	case old.GetChecksum() != file.GetChecksum() || old.Bytes != file.Bytes:
+		return "its bytes differ, and the old file has no digest that can be checked here"
+	}
+	return ""
 }
 
 // checkCopy has only the size to go by in a format that is not built in.

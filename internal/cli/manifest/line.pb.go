@@ -34,8 +34,10 @@ type Line struct {
 	Begin uint32 `protobuf:"varint,6,opt,name=begin,proto3" json:"begin,omitempty"`
 	End   bool   `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// Each of these goes with a table.
-	Sequence      *v1.Sequence  `protobuf:"bytes,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Retention     *v1.Retention `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
+	Sequence  *v1.Sequence  `protobuf:"bytes,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Retention *v1.Retention `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Ends each line of an export: the CRC32C, in hex, of all lines so far, without their checks and line ends.
+	Check         string `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *Line) GetRetention() *v1.Retention {
 	return nil
 }
 
+func (x *Line) GetCheck() string {
+	if x != nil {
+		return x.Check
+	}
+	return ""
+}
+
 // A key's field says how it is spelled, because many words are also valid base64.
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -151,6 +160,9 @@ type Object struct {
 	Max           isObject_Max `protobuf_oneof:"max"`
 	Digest        *uint64      `protobuf:"fixed64,8,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	BlobBase64    []byte       `protobuf:"bytes,9,opt,name=blob_base64,json=blobBase64,proto3" json:"blob_base64,omitempty"`
+	Checksum      *uint32      `protobuf:"fixed32,10,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	ColumnDigest  *uint64      `protobuf:"fixed64,11,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
+	Tombstones    *uint64      `protobuf:"varint,12,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +282,27 @@ func (x *Object) GetBlobBase64() []byte {
 	return nil
 }
 
+func (x *Object) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
+func (x *Object) GetColumnDigest() uint64 {
+	if x != nil && x.ColumnDigest != nil {
+		return *x.ColumnDigest
+	}
+	return 0
+}
+
+func (x *Object) GetTombstones() uint64 {
+	if x != nil && x.Tombstones != nil {
+		return *x.Tombstones
+	}
+	return 0
+}
+
 type isObject_Min interface {
 	isObject_Min()
 }
@@ -306,7 +339,7 @@ var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xb0\x02\n" +
+	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xc6\x02\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -316,7 +349,9 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\x05begin\x18\x06 \x01(\rR\x05begin\x12\x10\n" +
 	"\x03end\x18\a \x01(\bR\x03end\x12-\n" +
 	"\bsequence\x18\b \x01(\v2\x11.tamp.v1.SequenceR\bsequence\x120\n" +
-	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\"\xb5\x02\n" +
+	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x14\n" +
+	"\x05check\x18\n" +
+	" \x01(\tR\x05check\"\xd3\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -329,10 +364,19 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\x0emax_key_base64\x18\a \x01(\fH\x01R\fmaxKeyBase64\x12\x1b\n" +
 	"\x06digest\x18\b \x01(\x06H\x02R\x06digest\x88\x01\x01\x12\x1f\n" +
 	"\vblob_base64\x18\t \x01(\fR\n" +
-	"blobBase64B\x05\n" +
+	"blobBase64\x12\x1f\n" +
+	"\bchecksum\x18\n" +
+	" \x01(\aH\x03R\bchecksum\x88\x01\x01\x12(\n" +
+	"\rcolumn_digest\x18\v \x01(\x06H\x04R\fcolumnDigest\x88\x01\x01\x12#\n" +
+	"\n" +
+	"tombstones\x18\f \x01(\x04H\x05R\n" +
+	"tombstones\x88\x01\x01B\x05\n" +
 	"\x03minB\x05\n" +
 	"\x03maxB\t\n" +
-	"\a_digestB3Z1github.com/quarrystone/tamp/internal/cli/manifestb\x06proto3"
+	"\a_digestB\v\n" +
+	"\t_checksumB\x10\n" +
+	"\x0e_column_digestB\r\n" +
+	"\v_tombstonesB3Z1github.com/quarrystone/tamp/internal/cli/manifestb\x06proto3"
 
 var (
 	file_internal_cli_manifest_line_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,7 +24,7 @@ func TestReadsAsEditorsSave(t *testing.T) {
 		specLine + runLine, runLine + specLine + specLine, "\ufeff" + specLine + " \n\n" + strings.TrimSpace(runLine),
 		strings.ReplaceAll(specLine+runLine, "\n", "\r\n"), utf16,
 	} {
-		tables, err := Read(strings.NewReader(text), "tamp")
+		tables, err := Read(strings.NewReader(text), "tamp", false)
 		if err != nil || len(tables) != 1 || len(tables[0].Runs) != 1 || tables[0].Spec.GetFormat() != "f" || !proto.Equal(tables[0].Runs[0].Decode(), want) {
 			t.Errorf("%q gives %v, %v", text, tables, err)
 		}
@@ -47,12 +48,50 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 		`{"table":"t"}`:                                "line 2: a run has no files",
 		`{}`:                                           "line 2: a line is either",
 		`{"spec":{"name":"t","format":"other"}}`:       `line 2: table "t" already has another spec`,
-		`{"begin":2}`:                                  "line 2: the manifest has version 2",
+		`{"begin":3}`:                                  "line 2: the manifest has version 3",
 		`{"begin":1}` + "\n" + runLine:                 "begins on line 2 has no",
 		"{\"begin\":1}\n{\"begin\":1}\n{\"end\":true}": "begins on line 2 has no",
 	} {
-		if _, err := Read(strings.NewReader(specLine+text), "tamp"); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Read(strings.NewReader(specLine+text), "tamp", false); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestAnExportImportsOnlyAsItWasWritten(t *testing.T) {
+	var written bytes.Buffer
+	w := NewWriter(&written)
+	_ = w.Table(&tampv1.Table{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}, nil)
+	for _, path := range []string{"old/1", "old/2", "old/3"} {
+		_ = w.Run("t", &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}})
+	}
+	if err := w.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	whole := written.String()
+	line := slices.Collect(strings.Lines(whole))
+	read := func(text string, edited bool) error {
+		_, err := Read(strings.NewReader(text), "tamp", edited)
+		return err
+	}
+	for _, text := range []string{whole, "\ufeff" + strings.ReplaceAll(whole, "\n", " \r\n\r\n"), whole + runLine} {
+		if err := read(text, false); err != nil {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+	for text, want := range map[string]string{
+		strings.Replace(whole, line[3], "", 1):                      "line 4: the export is not as it was written",
+		strings.Replace(whole, line[4], "", 1):                      "line 5: the export is not as it was written",
+		strings.Replace(whole, line[2]+line[3], line[3]+line[2], 1): "line 3: the export is not as it was written",
+		strings.Replace(whole, line[2], line[2]+runLine, 1):         "line 4: the export is not as it was written",
+		strings.Replace(whole, "old/2", "old/4", 1):                 "line 4: the export is not as it was written",
+		line[1] + line[2]: "line 1: this line is from an export whose first line is lost",
+	} {
+		if err := read(text, false); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+		if err := read(text, true); err != nil {
+			t.Errorf("%q, edited on purpose, gives %v", text, err)
 		}
 	}
 }
@@ -60,10 +99,10 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 // Whatever reads is written, and reads back the same.
 func FuzzRoundTrip(f *testing.F) {
 	f.Add(specLine + runLine)
-	f.Add(`{"table":"a\u2028","partition":"p","files":[{"path":"x","bytes":1,"rows":1,"min_key_text":"","max_key_text":"\t","digest":18446744073709551615,"blob_base64":"AAE="}]}`)
+	f.Add(`{"table":"a\u2028","partition":"p","files":[{"path":"x","bytes":1,"rows":1,"min_key_text":"","max_key_text":"\t","digest":18446744073709551615,"blob_base64":"AAE=","checksum":4294967295,"column_digest":0,"tombstones":1}]}`)
 	f.Add(`{"spec":{"name":"t","format":"f","merge_rule":"MERGE_RULE_APPEND_ONLY","policy":{"fan_in":3,"own_planner":true}}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		tables, err := Read(strings.NewReader(text), "tamp")
+		tables, err := Read(strings.NewReader(text), "tamp", false)
 		if err != nil {
 			return
 		}
@@ -80,7 +119,7 @@ func FuzzRoundTrip(f *testing.F) {
 		if err := w.Finish(); err != nil {
 			t.Fatal(err)
 		}
-		again, err := Read(&written, "tamp")
+		again, err := Read(&written, "tamp", false)
 		if err != nil || len(again) != len(tables) {
 			t.Fatalf("read %d tables of %d: %v", len(again), len(tables), err)
 		}

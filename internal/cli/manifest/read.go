@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	version = 1
+	// Version 1 had no checks.
+	version = 2
 	// Well above the JSON of the largest run that a table takes.
 	maxLineBytes = 32 << 20
 	chunkBytes   = 1 << 20
@@ -67,17 +68,20 @@ type reader struct {
 	root   string
 	number int
 	// The line of a begin that has no end yet, or 0.
-	begun  int
-	tables []*Table
-	byName map[string]*Table
+	begun int
+	// checked is set between a begin and its end, if their lines must have the right checks.
+	checked, edited bool
+	check           runningCheck
+	tables          []*Table
+	byName          map[string]*Table
 	// The line of each path, by the hash that the cluster also uses.
 	paths map[uint64]int
 }
 
 // Read reads a whole manifest, and checks all that it can without a cluster, whose root it is given.
-// An error names the line.
-func Read(from io.Reader, root string) ([]*Table, error) {
-	r := &reader{root: root, byName: map[string]*Table{}, paths: map[uint64]int{}}
+// An error names the line. With edited, an export's lines need not be as they were written.
+func Read(from io.Reader, root string, edited bool) ([]*Table, error) {
+	r := &reader{root: root, edited: edited, byName: map[string]*Table{}, paths: map[uint64]int{}}
 	lines := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	var chunk []parsed
@@ -130,7 +134,9 @@ func (r *reader) addAll(chunk []parsed) error {
 	parsers.Wait()
 	for _, p := range chunk {
 		if r.number++; p.line != nil && p.err == nil {
-			p.err = r.add(p.line)
+			if p.err = r.verify(p); p.err == nil {
+				p.err = r.add(p.line)
+			}
 		}
 		if p.err != nil {
 			return fmt.Errorf("line %d: %w", r.number, p.err)
@@ -157,10 +163,12 @@ func (r *reader) add(line *Line) error {
 		return r.addState(line)
 	case line.GetSpec() != nil:
 		return r.addSpec(line.GetSpec())
+	case line.GetEnd() && r.begun == 0 && !r.edited:
+		return errors.New("the manifest ends here, but its beginning is lost: export it again")
 	case line.GetEnd():
-		r.begun = 0
-	case line.GetBegin() != version:
-		return fmt.Errorf("the manifest has version %d, and this release reads %d: upgrade tamp", line.GetBegin(), version)
+		r.begun, r.checked = 0, false
+	case line.GetBegin() > version:
+		return fmt.Errorf("the manifest has version %d, and this release reads up to %d: upgrade tamp", line.GetBegin(), version)
 	case r.begun != 0:
 		return r.cutShort()
 	default:
@@ -243,6 +251,7 @@ func (r *reader) addRun(line *Line) error {
 		r.paths[hash] = r.number
 		run.Files = append(run.Files, &tampv1.File{
 			Path: o.GetPath(), Bytes: o.GetBytes(), Rows: o.GetRows(), Digest: o.Digest, Blob: o.GetBlobBase64(),
+			Checksum: o.Checksum, ColumnDigest: o.ColumnDigest, Tombstones: o.Tombstones,
 			MinKey: append(o.GetMinKeyBase64(), o.GetMinKeyText()...), MaxKey: append(o.GetMaxKeyBase64(), o.GetMaxKeyText()...),
 		})
 	}

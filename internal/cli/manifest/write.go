@@ -18,7 +18,9 @@ import (
 // A Writer writes a manifest. It keeps its first error, and each method returns it.
 type Writer struct {
 	out     *bufio.Writer
-	encoder *json.Encoder
+	line    bytes.Buffer
+	encoder *json.Encoder // Into line.
+	check   runningCheck
 	run     runJSON
 	err     error
 }
@@ -26,7 +28,7 @@ type Writer struct {
 // NewWriter begins a manifest. Read refuses it unless Finish ends it.
 func NewWriter(to io.Writer) *Writer {
 	w := &Writer{out: bufio.NewWriterSize(to, 64<<10)}
-	w.encoder = json.NewEncoder(w.out)
+	w.encoder = json.NewEncoder(&w.line)
 	w.encoder.SetEscapeHTML(false)
 	w.err = w.write(&Line{Begin: version})
 	return w
@@ -63,13 +65,19 @@ type objectJSON struct {
 	MaxKeyBase64 *string `json:"max_key_base64,omitempty"`
 	Digest       *uint64 `json:"digest,omitempty,string"`
 	BlobBase64   []byte  `json:"blob_base64,omitempty"`
+	Checksum     *uint32 `json:"checksum,omitempty"`
+	ColumnDigest *uint64 `json:"column_digest,omitempty,string"`
+	Tombstones   *uint64 `json:"tombstones,omitempty,string"`
 }
 
 // Run writes one run. Give a cell's runs oldest first, as a listing does.
 func (w *Writer) Run(table string, run *tampv1.Run) error {
 	w.run = runJSON{Table: table, Partition: run.GetPartition(), Window: run.GetWindow(), Files: w.run.Files[:0]}
 	for _, f := range run.GetFiles() {
-		o := objectJSON{Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob()}
+		o := objectJSON{
+			Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob(),
+			Checksum: f.Checksum, ColumnDigest: f.ColumnDigest, Tombstones: f.Tombstones,
+		}
 		if isText(f.GetMinKey()) && isText(f.GetMaxKey()) {
 			o.MinKeyText, o.MaxKeyText = new(string(f.GetMinKey())), new(string(f.GetMaxKey()))
 		} else {
@@ -79,7 +87,7 @@ func (w *Writer) Run(table string, run *tampv1.Run) error {
 		w.run.Files = append(w.run.Files, o)
 	}
 	if w.err == nil {
-		w.err = w.encoder.Encode(&w.run)
+		w.err = w.encode(&w.run)
 	}
 	return w.err
 }
@@ -98,7 +106,20 @@ func (w *Writer) write(line *Line) error {
 	}
 	if w.err == nil {
 		// This also takes out the spaces that protojson varies from build to build.
-		w.err = w.encoder.Encode(json.RawMessage(text))
+		w.err = w.encode(json.RawMessage(text))
 	}
 	return w.err
+}
+
+// encode writes an object as a line that ends in its check.
+func (w *Writer) encode(object any) error {
+	w.line.Reset()
+	if err := w.encoder.Encode(object); err != nil {
+		return err
+	}
+	w.line.Truncate(w.line.Len() - len("}\n"))
+	w.line.Write(w.check.next(w.line.Bytes()))
+	w.line.WriteByte('\n')
+	_, err := w.out.Write(w.line.Bytes())
+	return err
 }

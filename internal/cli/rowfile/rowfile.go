@@ -54,6 +54,9 @@ func (f field) null() bool { return f.notString && f.text == "null" }
 // sameName ignores the capitals and padding that spreadsheets' headings tend to have.
 func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }
 
+// ErrBlank is for an input with no text, as a failed program leaves. An empty array, or a heading alone, just has no rows.
+var ErrBlank = errors.New("it is blank; a batch of no rows is [] or a heading alone")
+
 // Read passes the rows to visit, in order. A row and its bytes are valid during the call.
 // An error, visit's own included, ends the reading and names the line.
 func Read(r io.Reader, options Options, visit func(*Row) error) error {
@@ -70,7 +73,7 @@ func Read(r io.Reader, options Options, visit func(*Row) error) error {
 	}
 	switch start := bytes.TrimSpace(head); {
 	case len(start) == 0 && len(head) < headBytes:
-		return nil
+		return ErrBlank
 	case options.HeadingLine == 0 && len(start) > 0 && (start[0] == '{' || start[0] == '['):
 		return readJSON(s, start[0] == '[', add)
 	default:

@@ -31,7 +31,8 @@ var accepted = []struct {
 	options     Options
 	want        string
 }{
-	{name: "nothing", input: " \n"},
+	{name: "an empty array", input: "[]"},
+	{name: "a heading alone", input: "key,value"},
 	{name: "JSON Lines", input: `{"key":"a","value":"1"}` + "\r\n\r\n" + `{"key":"b","delete":true}`, want: "a=1 -b"},
 	{name: "indented array", input: "[\n {\"key\": 7,\n \"value\": {\"x\": 1.10}}\n]\n", want: `7={"x":1.10}`},
 	{name: "large number", input: `{"key":12345678901234567890,"value":""}`, want: "12345678901234567890="},
@@ -64,8 +65,9 @@ func TestReadsRowsAsPeopleSaveThem(t *testing.T) {
 }
 
 var refused = map[string]string{
-	"a,1\nb,2\nkey,value\nz,3\n":                    `line 1, "a,1", has no column "key". If the heading is line 3`,
-	"a,\nkey,value\nz,3\n":                          `line 1, "a,", has no column`,
+	" \n":                        "it is blank",
+	"a,1\nb,2\nkey,value\nz,3\n": `line 1, "a,1", has no column "key". If the heading is line 3`,
+	"a,\nkey,value\nz,3\n":       `line 1, "a,", has no column`,
 	"key\tvalue\na\t\"hello\nb\tmiddle\nc\tbye\"\n": "line 2: a quoted cell spans lines",
 	"\ufeffkey,value\na,1\n\ufeffkey,value\n":       "line 3: the heading is repeated",
 	"key,value\na,1\nvalue,key\n":                   "line 3: the heading is repeated",

@@ -50,7 +50,7 @@ func TestAnOldManifestNamesDataFilesWithTheSameRows(t *testing.T) {
 		store := open(t, oldStore(t, fixture))
 		text, err := os.ReadFile(filepath.Join(fixture, "manifest.jsonl"))
 		must(t, err)
-		tables, err := manifest.Read(bytes.NewReader(text), "tamp")
+		tables, err := manifest.Read(bytes.NewReader(text), "tamp", false)
 		must(t, err)
 		out := ""
 		for _, table := range tables {
