@@ -60,6 +60,7 @@ type config struct {
 	slowSync        time.Duration
 	files, bigFiles int
 	scale           float64
+	merge           mergeFlags
 }
 
 func defaults(s scenario) config {

@@ -62,6 +62,7 @@ type report struct {
 	LabCores            int       `json:"lab_cores"`
 
 	*burstReport
+	*mergeReport
 	*idleReport
 	*hotTableReport
 	*failoverReport

@@ -34,13 +34,7 @@ func newTally() *tally {
 }
 
 func (t *tally) ingested(runs []*tampv1.Run) {
-	var bytes uint64
-	for _, run := range runs {
-		for _, file := range run.GetFiles() {
-			bytes += file.GetBytes()
-		}
-	}
-	t.ingestedBytes.Add(bytes)
+	t.ingestedBytes.Add(bytesOf(runs))
 	t.lastIngest.Store(time.Now().UnixNano())
 }
 

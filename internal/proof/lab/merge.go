@@ -1,0 +1,251 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// mergeFlags shape the scenario "merge".
+type mergeFlags struct {
+	shape, inputs, sortBy, keep string
+	fileMB                      float64
+	storeDelay                  time.Duration
+}
+
+var merge = scenario{
+	name:      "merge",
+	about:     "One job of large files, through a real store and a real worker on one core.",
+	realFiles: true,
+	defaults:  func(c *config) { c.tables = 1 },
+	flags: func(c *config, f *flag.FlagSet) {
+		m := &c.merge
+		f.StringVar(&m.shape, "shape", "small", "rows of the sstables: small (24 bytes) or wide (224)")
+		f.Float64Var(&m.fileMB, "file-mb", 20, "size of each sstable")
+		f.StringVar(&m.inputs, "inputs", "", "merge the Parquet files of this `folder` instead")
+		f.StringVar(&m.sortBy, "sort-by", "", "with --inputs: their sort `columns`, separated by commas")
+		f.StringVar(&m.keep, "keep", "", "copy the inputs to in/ and the outputs to out/ under this `folder`")
+		f.DurationVar(&m.storeDelay, "store-delay", 0, "time added to each request to the store")
+	},
+	check: func(c *config) error {
+		switch m := c.merge; {
+		case c.cluster != "":
+			return errors.New("merge needs a cluster of its own")
+		case rowShapes[m.shape] == rowShape{} || !(m.fileMB > 0):
+			return errors.New("--shape must be small or wide, and --file-mb above 0")
+		case (m.inputs == "") != (m.sortBy == ""):
+			return errors.New("--inputs and --sort-by go together")
+		}
+		return nil
+	},
+	run: runMerge,
+}
+
+type mergeReport struct {
+	Format          string  `json:"format"`
+	InputMB         float64 `json:"input_mb"`
+	OutputMB        float64 `json:"output_mb"`
+	OutputFiles     int     `json:"output_files"`
+	Rows            uint64  `json:"rows"`
+	WorkerCPUS      float64 `json:"worker_cpu_s"`
+	MBPerCoreS      float64 `json:"mb_per_core_s"`
+	RowsPerCoreS    float64 `json:"rows_per_core_s"`
+	WorkerPeakMiB   uint64  `json:"worker_peak_mib"`
+	Requests        uint64  `json:"requests"`
+	FetchedPerInput float64 `json:"fetched_per_input_byte"`
+}
+
+// A mergeRun is the table of that scenario.
+type mergeRun struct {
+	*bench
+	store  *s3store.Store
+	format format.Format
+	spec   *tampv1.TableSpec
+	ingest *client.Ingest
+}
+
+func runMerge(ctx context.Context, b *bench) error {
+	direct := b.cluster.settings.GetStore()
+	store, err := openStore(direct, b.cluster.credentials)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	meter, err := meterStore(ctx, b.cluster.client(0), direct, b.merge.storeDelay)
+	if err != nil {
+		return err
+	}
+	defer meter.close()
+	m := &mergeRun{bench: b, store: store}
+	inputs, err := m.upload(ctx)
+	if err != nil {
+		return err
+	}
+	defer m.ingest.Close()
+	worker, err := startLoneWorker(ctx, b.cluster)
+	if err != nil {
+		return err
+	}
+	defer worker.stop()
+
+	b.sayf("merging")
+	cpuBefore, _, err := worker.usage()
+	if err != nil {
+		return err
+	}
+	meter.count(inputs[0].GetFiles()[0].GetPath())
+	var outputs []*tampv1.Run
+	used, err := b.cluster.usageDuring(ctx, func() (err error) {
+		outputs, err = m.commitAndAwait(ctx, inputs)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w\n%s", err, worker.stop())
+	}
+	cpu, peak, err := worker.usage()
+	if err != nil {
+		return err
+	}
+	cpu -= cpuBefore
+	in, out := bytesOf(inputs), bytesOf(outputs)
+	r := &mergeReport{
+		Format: m.format.Name(), InputMB: ratio(in, 1e6), OutputMB: ratio(out, 1e6), OutputFiles: int(contentsOf(outputs).Files), Rows: contentsOf(inputs).Rows,
+		WorkerCPUS: round(cpu.Seconds()), WorkerPeakMiB: peak >> 20, Requests: meter.requests.Load(), FetchedPerInput: ratio(meter.fetched.Load(), in),
+	}
+	r.MBPerCoreS, r.RowsPerCoreS = ratio(r.InputMB, cpu.Seconds()), ratio(r.Rows, cpu.Seconds())
+	b.tally.jobs.Add(1)
+	b.tally.inputs.Add(uint64(len(inputs)))
+	b.tally.retired.Add(uint64(max(len(inputs)-r.OutputFiles, 0)))
+	b.tally.mergedBytes.Add(out)
+	b.fillReport(timed{usage: used, workerCPU: cpu})
+	b.report.mergeReport, b.report.Slots, b.report.Workers, b.report.WorkerProcesses = r, 1, 1, 1
+
+	b.sayf("checking every row")
+	return errors.Join(m.compare(ctx, inputs, outputs), m.keep(ctx, "in", inputs), m.keep(ctx, "out", outputs))
+}
+
+// upload makes the table, and stores its inputs under one ingest's lease.
+func (m *mergeRun) upload(ctx context.Context) (runs []*tampv1.Run, err error) {
+	c, count := m.cluster.client(0), m.fanIn
+	m.format, m.spec = sstable.Format, &tampv1.TableSpec{Name: m.name + "-merged"}
+	var names []string
+	if m.merge.inputs != "" {
+		if names, _ = filepath.Glob(filepath.Join(m.merge.inputs, "*.parquet")); len(names) < 2 {
+			return nil, fmt.Errorf("%s must have two files or more named *.parquet", m.merge.inputs)
+		}
+		options, _ := json.Marshal(map[string]any{"sort_by": strings.Split(m.merge.sortBy, ",")})
+		m.format, count = parquet.Format, len(names)
+		m.spec.FormatOptions, m.spec.MergeRule = string(options), tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	}
+	m.spec.Format, m.spec.Policy = m.format.Name(), &tampv1.Policy{FanIn: uint32(count)}
+	if _, err := c.CreateTable(ctx, m.spec); err != nil {
+		return nil, err
+	}
+	if m.ingest, err = c.BeginIngest(ctx, m.spec.GetName()); err != nil {
+		return nil, err
+	}
+	m.sayf("uploading %d files", count)
+	runs = make([]*tampv1.Run, count)
+	return runs, parallel(ctx, 4, count, func(ctx context.Context, i int) (err error) {
+		var file *tampv1.File
+		if names == nil {
+			file, err = m.uploadSstable(ctx, i)
+		} else {
+			file, err = m.uploadParquet(ctx, i, names[i])
+		}
+		runs[i] = &tampv1.Run{Files: []*tampv1.File{file}}
+		return err
+	})
+}
+
+func (m *mergeRun) uploadParquet(ctx context.Context, i int, name string) (*tampv1.File, error) {
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return parquet.Upload(ctx, m.cluster.client(0), m.store, m.ingest, strconv.Itoa(i)+".parquet", bytes.NewReader(data), int64(len(data)))
+}
+
+// commitAndAwait returns the one run that the inputs become.
+func (m *mergeRun) commitAndAwait(ctx context.Context, inputs []*tampv1.Run) (outputs []*tampv1.Run, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, errors.New("the files were not merged"))
+	defer cancel()
+	m.tally.began.Store(time.Now().UnixNano())
+	if _, err := m.ingest.Commit(ctx, inputs...); err != nil {
+		return nil, err
+	}
+	m.tally.ingested(inputs)
+	err = await(ctx, func() (bool, error) {
+		listing, err := m.cluster.client(0).List(ctx, &tampv1.ListFilesRequest{Table: m.spec.GetName()})
+		outputs, m.spec = listing.GetRuns(), listing.GetTable().GetSpec()
+		return len(outputs) == 1, err
+	})
+	m.tally.lastAnswer.Store(time.Now().UnixNano())
+	return outputs, err
+}
+
+// compare requires a scan to give the same rows, in the same order, after the merge as before it.
+func (m *mergeRun) compare(ctx context.Context, inputs, outputs []*tampv1.Run) error {
+	var sums [2]uint64
+	err := parallel(ctx, 2, 2, func(ctx context.Context, i int) error {
+		return format.Scan(ctx, m.store, m.format, m.spec, [][]*tampv1.Run{inputs, outputs}[i], func(_ *tampv1.Run, row *format.Row) error {
+			sums[i] = mix(sums[i], xxhash.Sum64(row.Key), xxhash.Sum64(row.Value))
+			return nil
+		})
+	})
+	if err == nil && sums[0] != sums[1] {
+		err = errors.New("the outputs' rows differ from the inputs'")
+	}
+	return err
+}
+
+func (m *mergeRun) keep(ctx context.Context, folder string, runs []*tampv1.Run) error {
+	if m.merge.keep == "" {
+		return nil
+	}
+	folder = filepath.Join(m.merge.keep, folder)
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		return err
+	}
+	for r, run := range runs {
+		for f, file := range run.GetFiles() {
+			body, err := m.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))
+			if err != nil {
+				return err
+			}
+			data, err := io.ReadAll(body)
+			name := filepath.Join(folder, fmt.Sprintf("%03d-%03d%s", r, f, filepath.Ext(file.GetPath())))
+			if err := errors.Join(err, body.Close(), os.WriteFile(name, data, 0o644)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func bytesOf(runs []*tampv1.Run) (n uint64) {
+	for _, run := range runs {
+		for _, file := range run.GetFiles() {
+			n += file.GetBytes()
+		}
+	}
+	return n
+}
