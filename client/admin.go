@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,12 +16,13 @@ import (
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
 	var table *tampv1.Table
 	var droppedID uint64
+	var sent tries
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
 		for {
-			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID)})
+			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID)}, sent.next())
 			id := refusalOf(err).GetDroppedId()
 			if id == 0 {
-				return err
+				return sent.judge(err)
 			}
 			droppedID = id
 		}
@@ -48,12 +47,17 @@ func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableReque
 		request = proto.CloneOf(request)
 		request.Id, request.Revision = table.GetId(), table.GetRevision()
 	}
-	return unary(ctx, c, tampv1.TampClient.AlterTable, request)
+	return change(ctx, c, tampv1.TampClient.AlterTable, request)
 }
 
 // DropTable drops the table with this name and id. It is refused while the table's deleting is paused.
 func (c *Client) DropTable(ctx context.Context, table string, id uint64) error {
 	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id})
+}
+
+// DropEmptyTable is DropTable for a table that has no files. If it has any, the call is a conflict.
+func (c *Client) DropEmptyTable(ctx context.Context, table string, id uint64) error {
+	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id, IfEmpty: true})
 }
 
 // CancelJob ends a job and frees its inputs, quarantined ones too.
@@ -63,16 +67,13 @@ func (c *Client) CancelJob(ctx context.Context, table string, job uint64) error 
 
 // remove counts "not found" as success once a try has gone unanswered, since that try may have done it.
 func remove[Request any](ctx context.Context, c *Client, method unaryMethod[Request, tampv1.Table], request *Request) error {
-	unanswered := false
+	var sent tries
 	return c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
-		var reached peer.Peer // Stays empty if the call never left.
-		_, err := method(n, ctx, request, grpc.Peer(&reached))
-		refusal := refusalOf(err)
-		if unanswered && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND {
+		_, err := method(n, ctx, request, sent.next())
+		if sent.unanswered && refusalOf(err).GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND {
 			return nil
 		}
-		unanswered = unanswered || refusal == nil && reached.Addr != nil
-		return err
+		return sent.judge(err)
 	})
 }
 
@@ -115,18 +116,28 @@ func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tam
 		settings = proto.CloneOf(settings)
 		settings.Revision = seen.GetRevision()
 	}
-	return unary(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
+	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
 }
 
 // CreateBackup returns the id of a complete backup that includes everything acknowledged before the call.
 func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
-	backup, err := unary(ctx, c, tampv1.TampClient.CreateBackup, &tampv1.CreateBackupRequest{Request: randomID()})
+	backup, err := change(ctx, c, tampv1.TampClient.CreateBackup, &tampv1.CreateBackupRequest{Request: randomID()})
 	return backup.GetId(), err
 }
 
-// Status returns the view of any one node that answers. It needs no quorum, and it may be behind.
-func (c *Client) Status(ctx context.Context) (*tampv1.NodeStatus, error) {
-	return unary(ctx, c, tampv1.TampClient.Status, &tampv1.StatusRequest{})
+// Status returns the view of any one member that answers and has loaded the settings. It needs no quorum, and it may be behind.
+func (c *Client) Status(ctx context.Context) (state *tampv1.NodeStatus, err error) {
+	err = c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
+		if state, err = n.Status(ctx, &tampv1.StatusRequest{}); err == nil && state.GetSettings() == nil {
+			return errLoading
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.firstStore.CompareAndSwap(nil, state.GetSettings().GetStore())
+	return state, nil
 }
 
 // Overview returns the whole cluster as the node at an address sees it. If a table is named, it says why that is or is not merging.

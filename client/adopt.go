@@ -9,7 +9,7 @@ import (
 // Import adds one batch of existing objects to a table, and pauses its merging. Repeating it is safe.
 // "tamp import" does this for a whole manifest.
 func (c *Client) Import(ctx context.Context, request *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
-	return unary(ctx, c, tampv1.TampClient.Import, request)
+	return change(ctx, c, tampv1.TampClient.Import, request)
 }
 
 // ListUnneeded returns the imported objects that a table no longer needs, in parts.
@@ -31,7 +31,7 @@ func (c *Client) ListUnneeded(ctx context.Context, table string) ([]*tampv1.Unne
 
 // ReleaseUnneeded lets Tamp delete the objects of a part, and those of the same table's earlier parts.
 func (c *Client) ReleaseUnneeded(ctx context.Context, part *tampv1.Unneeded) error {
-	_, err := unary(ctx, c, tampv1.TampClient.ReleaseUnneeded, &tampv1.ReleaseUnneededRequest{Id: part.GetId(), Through: part.GetThrough()})
+	_, err := change(ctx, c, tampv1.TampClient.ReleaseUnneeded, &tampv1.ReleaseUnneededRequest{Id: part.GetId(), Through: part.GetThrough()})
 	return err
 }
 
@@ -47,6 +47,6 @@ func (c *Client) SubmitJob(ctx context.Context, table string, inputs ...*tampv1.
 		}
 		request.Inputs = append(request.Inputs, named)
 	}
-	response, err := unary(ctx, c, tampv1.TampClient.SubmitJob, request)
+	response, err := change(ctx, c, tampv1.TampClient.SubmitJob, request)
 	return response.GetJob(), err
 }

@@ -73,9 +73,12 @@ type Client struct {
 	config Config
 	nodes  []*node // In the order in which to try them.
 	// preferred indexes the node that last served a plain call.
-	preferred atomic.Int64
-	session   *session
-	renewer   *renewer
+	preferred  atomic.Int64
+	membership membership
+	// firstStore is the store that Status first gave the program, which has presumably opened it.
+	firstStore atomic.Pointer[tampv1.Store]
+	session    *session
+	renewer    *renewer
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelCauseFunc
@@ -102,7 +105,7 @@ func New(config Config) (*Client, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, membership: membership{surveying: make(chan struct{}, 1)}}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.session = newSession(c)
 	c.renewer = &renewer{session: c.session, leases: map[*Lease]struct{}{}}

@@ -77,20 +77,20 @@ func (c *Client) CreateCredential(ctx context.Context, name string, role tampv1.
 	if err := secret.Check(text); err != nil {
 		return err
 	}
-	_, err := unary(ctx, c, tampv1.TampClient.CreateCredential, &tampv1.CreateCredentialRequest{Name: name, Role: role, Digest: secret.Digest(text)})
+	_, err := change(ctx, c, tampv1.TampClient.CreateCredential, &tampv1.CreateCredentialRequest{Name: name, Role: role, Digest: secret.Digest(text)})
 	return err
 }
 
 // ResumeCredential ends the suspension that an override puts on a listed credential. Be sure that it was never revoked.
 func (c *Client) ResumeCredential(ctx context.Context, listed *tampv1.Credential) error {
-	_, err := unary(ctx, c, tampv1.TampClient.CreateCredential,
+	_, err := change(ctx, c, tampv1.TampClient.CreateCredential,
 		&tampv1.CreateCredentialRequest{Name: listed.GetName(), Role: listed.GetRole(), Digest: listed.GetDigest()})
 	return err
 }
 
 // RevokeCredential ends a credential for good, with its open calls. Its leases are left to expire.
 func (c *Client) RevokeCredential(ctx context.Context, name string) error {
-	_, err := unary(ctx, c, tampv1.TampClient.RevokeCredential, &tampv1.RevokeCredentialRequest{Name: name})
+	_, err := change(ctx, c, tampv1.TampClient.RevokeCredential, &tampv1.RevokeCredentialRequest{Name: name})
 	return err
 }
 

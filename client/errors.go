@@ -78,6 +78,18 @@ func unknownError(cause, trouble error) error {
 	return fmt.Errorf("%w (%w; last trouble: %s)", ErrUnknown, cause, trouble.Error())
 }
 
+// doubtful is for the refusal of a call of which an earlier copy went unanswered. That copy may have been carried
+// out, and may even be the cause of the refusal, so the outcome is unknown. It returns nil if any copy would have
+// been refused in this way, or if the refusal only means that the call must go again.
+func doubtful(refusal *tampv1.Refusal) error {
+	switch refusal.GetCode() {
+	case tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER:
+		return nil
+	default:
+		return fmt.Errorf("%w (one try went unanswered, and the next was told: %s)", ErrUnknown, refusal.GetReason())
+	}
+}
+
 // answerError is nil if the call was carried out. A nil answer means that the client was closed.
 func answerError(answer *tampv1.Answer) error {
 	switch {

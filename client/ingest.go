@@ -40,6 +40,9 @@ func (in *Ingest) Replace(ctx context.Context, path string, files ...*tampv1.Fil
 }
 
 func (in *Ingest) commit(ctx context.Context, request *tampv1.CommitRequest) (version uint64, err error) {
+	if err := in.checkStore(); err != nil {
+		return 0, err
+	}
 	answer, err := in.client.insist(ctx, commitCall(request))
 	if err == nil {
 		err = commitError(answer)

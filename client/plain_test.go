@@ -218,6 +218,9 @@ func TestInit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+				for _, n := range cluster.Nodes {
+					wipe(n)
+				}
 				first, err := c.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{LeaseMs: 5000}})
 				if err != nil || first.GetReplicas() != 3 || first.GetShards() != 3 || first.GetMembers()[2].GetAddress() != "node2" {
 					t.Fatal(first, err)

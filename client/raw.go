@@ -81,6 +81,11 @@ func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error)
 	if answer == nil {
 		return nil, answerError(nil)
 	}
+	if refusal := answer.GetRefusal(); refusal != nil && asked.request.GetCommit() != nil && asked.resends > 0 {
+		if err := doubtful(refusal); err != nil {
+			return nil, err
+		}
+	}
 	return answer, nil
 }
 

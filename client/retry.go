@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -30,6 +31,39 @@ func unary[Request, Response any](ctx context.Context, c *Client, method unaryMe
 	return response, err
 }
 
+// change is unary for a call that changes something.
+func change[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	var response *Response
+	var sent tries
+	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
+		response, err = method(n, ctx, request, sent.next())
+		return sent.judge(err)
+	})
+	return response, err
+}
+
+// tries remembers whether a try at a change may have taken effect without the client hearing of it.
+type tries struct {
+	reached    peer.Peer // Stays empty if the latest try never left.
+	unanswered bool
+}
+
+func (t *tries) next() grpc.CallOption {
+	t.reached = peer.Peer{}
+	return grpc.Peer(&t.reached)
+}
+
+// judge takes the latest try's error, and returns what retry should make of it.
+func (t *tries) judge(err error) error {
+	refusal := refusalOf(err)
+	if refusal == nil {
+		t.unanswered = t.unanswered || t.reached.Addr != nil
+	} else if unknown := doubtful(refusal); unknown != nil && t.unanswered {
+		return finalError{unknown}
+	}
+	return err
+}
+
 // retry makes a plain call on one node after another until one answers.
 func (c *Client) retry(ctx context.Context, call try) error {
 	var trouble error
@@ -39,11 +73,17 @@ func (c *Client) retry(ctx context.Context, call try) error {
 		n := c.nodes[at]
 		// Once every node has failed, one without a leader gets ever longer to find one.
 		linger := c.roundPause(failures, maxLinger)
-		alive, err := n.guard(ctx, call, patience, linger)
+		named, err := c.naming(ctx)
+		if err != nil && ctx.Err() != nil {
+			return unknownError(ctx.Err(), trouble)
+		} else if err != nil {
+			return err
+		}
+		alive, err := n.guard(named, call, patience, linger)
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
-		refusal := refusalOf(err)
+		refusal, stranger := refusalOf(err), c.isOtherCluster(err)
 		switch {
 		case err == nil:
 			c.preferred.Store(int64(at))
@@ -51,10 +91,10 @@ func (c *Client) retry(ctx context.Context, call try) error {
 		case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
 			trouble = refusedError(refusal)
 			sleep(ctx, throttleWait(refusal))
-		case refusal != nil:
+		case refusal != nil && !stranger:
 			return refusedError(refusal)
 		case ctx.Err() != nil:
-		case !transient(err):
+		case !transient(err) && !stranger:
 			return unknownError(n.trouble(err), nil)
 		default:
 			if alive && errors.Is(err, errSilent) {
@@ -111,7 +151,7 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 // transient reports whether another node, or a later try, may do better.
 func transient(err error) bool {
 	code := status.Code(err)
-	return errors.Is(err, errSilent) || errors.Is(err, errElsewhere) ||
+	return errors.Is(err, errSilent) || errors.Is(err, errElsewhere) || errors.Is(err, errLoading) ||
 		code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Aborted || code == codes.Canceled
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -49,8 +50,12 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 		return s.next(ctx)
 	}
 	result.Token = lease.GetToken()
-	return s.next(ctx, &call{request: commitCall(result), patient: true, answered: func(answer *tampv1.Answer) {
+	commit := &call{request: commitCall(result), patient: true}
+	commit.answered = func(answer *tampv1.Answer) {
 		err := commitError(answer)
+		if answer.GetRefusal() != nil && commit.resends > 0 {
+			err = cmp.Or(doubtful(answer.GetRefusal()), err)
+		}
 		lease.drop(nil)
 		if err != nil && (answer.GetRefusal() != nil || IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID)) {
 			s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}, s.pay)
@@ -58,7 +63,8 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 			defer s.pay(nil)
 		}
 		s.settled(lease, answer.GetVerdict().GetVersion(), err)
-	}})
+	}
+	return s.next(ctx, commit)
 }
 
 // Release gives up the slot's attempt, and fills in the request's token. It does not wait.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -38,6 +37,7 @@ const (
 var (
 	errSilent    = errors.New("the node is silent")
 	errElsewhere = errors.New("the node cannot reach a leader")
+	errLoading   = errors.New("the node is still loading")
 )
 
 // A stream is the session's stay on one node. It carries calls only once the node has answered a ping,
@@ -78,7 +78,9 @@ func (s *session) run() {
 			c.config.Logger.Info("leaving a node", "address", n.address, "cause", err)
 		}
 		r.failures++
-		if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		if refused, noCluster := errors.AsType[*RefusedError](err); noCluster {
+			s.answerAll(&tampv1.Answer{Refusal: &tampv1.Refusal{Code: refused.Code, Reason: refused.Reason}})
+		} else if !c.isOtherCluster(err) && refusalOf(err).GetCode() == tampv1.RefusalCode_REFUSAL_CODE_DENIED {
 			s.answerAll(&tampv1.Answer{Refusal: refusalOf(err)})
 		}
 		if !errors.Is(err, errElsewhere) && !c.restAfterRound(c.ctx, r.failures) {
@@ -90,7 +92,11 @@ func (s *session) run() {
 // visit runs one stream and returns why it ended.
 func (s *session) visit(n *node, r *route) error {
 	c := s.client
-	ctx, end := context.WithCancelCause(c.ctx)
+	named, err := c.naming(c.ctx)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(named)
 	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1), doubt: make(chan struct{}, 1)}
 	linger := c.roundPause(r.failures, maxLinger)
 	st.lastResort = linger > 0 || len(c.nodes) == 1
@@ -108,7 +114,7 @@ func (s *session) visit(n *node, r *route) error {
 	pumps.Go(func() { st.scout(ctx, linger) })
 	st.watch(ctx, r)
 	pumps.Wait()
-	err := context.Cause(ctx)
+	err = context.Cause(ctx)
 	s.detach(st, n.trouble(err))
 	return err
 }

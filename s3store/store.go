@@ -28,6 +28,7 @@ import (
 
 // Store is one bucket. It is safe for concurrent use.
 type Store struct {
+	origin *origin
 	// name is how errors describe the store.
 	name           string
 	bucket, region string
@@ -74,6 +75,7 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 		return nil, fmt.Errorf("the store's bucket cannot be %q: %w", config.GetBucket(), err)
 	}
 	s := &Store{
+		origin: &origin{location: config, options: options},
 		name:   fmt.Sprintf("bucket %s at %s://%s", config.GetBucket(), endpoint.Scheme, endpoint.Host),
 		bucket: config.GetBucket(),
 		region: cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
@@ -131,4 +133,7 @@ func printable(text string) bool {
 }
 
 // Close ends idle connections. The store can still be used.
-func (s *Store) Close() { s.transport.CloseIdleConnections() }
+func (s *Store) Close() {
+	s.transport.CloseIdleConnections()
+	s.origin.close()
+}

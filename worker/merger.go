@@ -58,6 +58,20 @@ type Store interface {
 	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
 }
 
+// MovableStore is a [Store] that can follow its cluster's store when that moves, as an s3store.Store does.
+// Each task then uses the store that its lease names.
+type MovableStore interface {
+	Store
+	// At returns the store at a location, which is usually this one.
+	At(location *tampv1.Store) (StoreMethods, error)
+}
+
+// StoreMethods is [Store] as a type with no name, so that a store's package can return one without importing this package.
+type StoreMethods = interface {
+	Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error)
+	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
+}
+
 // BadInputError says that an input is missing or damaged. A file that two workers report is quarantined.
 type BadInputError struct {
 	Path string

@@ -28,7 +28,7 @@ type Task struct {
 // NewTask makes a task outside [Run]: to test a merger, or to write an ingest's files with the same code.
 // progress, such as a *client.Ingest, may be nil.
 func NewTask(lease *tampv1.Lease, store Store, progress interface{ Progress() }) *Task {
-	return &Task{Job: lease.GetJob(), Table: lease.GetTable(), prefix: lease.GetPrefix(), store: store, progress: progress}
+	return &Task{Job: lease.GetJob(), Table: lease.GetTable(), prefix: lease.GetPrefix(), store: storeFor(lease, store, progress), progress: progress}
 }
 
 // Progress says that work is going on. A merger calls it if it may go minutes without a transfer.

@@ -56,7 +56,8 @@ type Config struct {
 
 type worker struct {
 	Config
-	gate gate
+	firstLocation atomic.Pointer[tampv1.Store]
+	gate          gate
 	// failures counts failed merges since the last one that worked.
 	failures atomic.Int64
 }
@@ -135,7 +136,7 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if merger == nil {
 		return Result{}, fmt.Errorf("this worker has no merger for the format %q", lease.GetTable().GetFormat())
 	}
-	task := NewTask(lease.Lease, w.Store, lease)
+	task := NewTask(lease.Lease, w.store(lease.Lease), lease)
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())

@@ -76,3 +76,14 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A backup is more than 30 minutes late.", runbook: "backup.md#what-a-backup-promises"}
+
+      - alert: TampRunsShort
+        expr: tamp_resource_used_bytes{resource="memory"} > 0.75 * tamp_resource_limit_bytes or tamp_resource_used_bytes > 0.9 * tamp_resource_limit_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is running short of {{ $labels.resource }}.", runbook: "runbook.md#memory-or-disk-runs-short"}
+
+      - alert: TampCertificateExpires
+        expr: (tamp_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days.", runbook: "runbook.md#a-certificate-expires"}

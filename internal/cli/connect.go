@@ -85,7 +85,14 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 			states = append(states, trouble(r.err))
 			next = cmp.Or(accessHint(r.err), next)
 		case willDo(r.status):
-			return r.address, r.status, nil
+			id, err := cl.ClusterID(ctx)
+			if err != nil {
+				return "", nil, err
+			}
+			if id == 0 || id == r.status.GetGenesis().GetClusterId() {
+				return r.address, r.status, nil
+			}
+			states = append(states, r.address+" is in another cluster")
 		case isMember(r.status):
 			states = append(states, r.address+" is starting or recovering")
 			next = `See "tamp status"`

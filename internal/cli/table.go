@@ -258,7 +258,11 @@ func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
 		if ok, err := c.confirm(out, what, table.Files); !ok {
 			return err
 		}
-		if err := conn.DropTable(ctx, c.Table, table.Id); err != nil {
+		drop := conn.DropTable
+		if !c.Yes {
+			drop = conn.DropEmptyTable // Nobody has agreed to lose the rows that may be arriving.
+		}
+		if err := drop(ctx, c.Table, table.Id); err != nil {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "Table %s is dropped.\n", printable(c.Table))

@@ -22,6 +22,9 @@ const (
 	// A large heap grows by this much, or by minPercent if that is more. It never doubles.
 	maxGrowthBytes = 2 << 30
 	minPercent     = 30
+	// It also grows by no more than this part of the memory that the process may use, or else by leastPercent.
+	limitShare   = 8
+	leastPercent = 10
 	// The heap's goal falls no faster than this. The runtime gives back what lies above the goal, and a heap
 	// that swings with its log would pay for the same pages again and again.
 	goalHalfLife = time.Minute
@@ -49,6 +52,8 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 			live := scannedBytes()
 			goal *= math.Exp2(-time.Since(tunedAt).Seconds() / goalHalfLife.Seconds())
 			p := percent(live, max(minGrowthBytes, uint64(max(goal-float64(live), 0))))
+			// Near the machine's limit, the heap must be collected before it has grown past it.
+			p = min(p, int(max(100*(Limit()/limitShare)/max(live, runtimeLeastBytes), leastPercent)))
 			goal, tunedAt = float64(live)+float64(max(live, runtimeLeastBytes))*float64(p)/100, time.Now()
 			debug.SetGCPercent(p)
 			// Nothing refers to the new object, so the next collection calls back.

@@ -199,6 +199,7 @@ func (n *Node) start(identity *wire.Identity) {
 	for _, h := range m.hosted {
 		n.wg.Go(h.run)
 	}
+	n.wg.Go(func() { n.keepReserves(m) })
 	close(n.started)
 }
 

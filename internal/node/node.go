@@ -61,6 +61,8 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// MemoryBytes is the memory that the node plans for. 0 means what the machine allows it.
+	MemoryBytes uint64
 	// Build names this binary in status.
 	Build string
 
@@ -77,13 +79,14 @@ type Node struct {
 	opened  time.Time
 
 	// ctx ends when the node fails or closes, and with it every goroutine in wg.
-	ctx     context.Context
-	stop    context.CancelFunc
-	wg      sync.WaitGroup
-	started chan struct{}
-	failed  chan error
-	close   func() error
-	leaving atomic.Bool
+	ctx      context.Context
+	stop     context.CancelFunc
+	wg       sync.WaitGroup
+	started  chan struct{}
+	failed   chan error
+	close    func() error
+	leaving  atomic.Bool
+	reserves atomic.Pointer[reserves] // Nil until the node is a member.
 
 	// membership is held while the node becomes a member, and while it begins to close.
 	membership sync.Mutex

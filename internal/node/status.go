@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"syscall"
 	"time"
 
@@ -67,6 +68,9 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		LiveHeapBytes: readMetric("/gc/heap/live:bytes"),
 	}
 	status.CpuSeconds, status.PeakRssBytes = processUsage()
+	if r := n.reserves.Load(); r != nil {
+		status.Resources, status.Warnings = r.resources, slices.Clip(r.warnings)
+	}
 	m := n.member.Load()
 	if m == nil {
 		return status

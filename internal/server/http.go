@@ -9,13 +9,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/server/dashboard"
 	"github.com/quarrystone/tamp/internal/server/gateway"
 	"github.com/quarrystone/tamp/internal/server/metrics"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, error) {
+func newHandler(n *node.Node, service *api.Service, self grpc.ClientConnInterface) (*http.ServeMux, error) {
 	calls, err := gateway.New(self)
 	if err != nil {
 		return nil, err
@@ -25,9 +26,9 @@ func newHandler(n *node.Node, self grpc.ClientConnInterface) (*http.ServeMux, er
 	mux.HandleFunc("GET /{$}", dashboard.Serve)
 	mux.HandleFunc("GET /dashboard/{file}", dashboard.Serve)
 	mux.Handle("GET /healthz", probe(n.Stuck))
-	mux.Handle("GET /readyz", probe(n.Unfit))
+	mux.Handle("GET /readyz", probe(service.Unfit))
 	mux.Handle("GET /metrics", metrics.Handler(func() *tampv1.NodeStatus {
-		status := n.Status()
+		status := service.NodeStatus()
 		status.Detail = n.Detail(context.Background(), "")
 		return status
 	}))

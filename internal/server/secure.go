@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/server/api"
 )
 
 // security is what a node with secrets adds to its servers. The zero value adds nothing.
@@ -64,4 +65,18 @@ func (s security) accept(conn net.Conn) (_ net.Conn, member bool, err error) {
 		return nil, false, err
 	}
 	return secured, access.IsMember(secured.ConnectionState()), conn.SetDeadline(time.Time{})
+}
+
+// announceExpiry logs a warning every hour once a certificate is about to expire.
+func announceExpiry(ctx context.Context, certificate api.Certificate, log *slog.Logger) {
+	for {
+		if warning := certificate.Warning(time.Now()); warning != "" {
+			log.Warn("this node " + warning)
+		}
+		select {
+		case <-time.After(time.Hour):
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Secrets *access.Secrets
 	// Insecure allows an address other than loopback without Secrets, where anyone who can connect is an admin.
 	Insecure bool
+	// MaxConnections is by default what the limit on open files leaves room for.
+	MaxConnections int
 	// Listening, if set, is called once with the bound address when the node starts to serve.
 	Listening func(net.Addr)
 }
@@ -75,11 +77,15 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	handler, err := newHandler(n, self)
+	var certificate api.Certificate
+	if cfg.Secrets != nil {
+		certificate.Expiry, certificate.File = cfg.Secrets.Expiry()
+	}
+	service := api.New(n, certificate)
+	handler, err := newHandler(n, service, self)
 	if err != nil {
 		return errors.Join(err, n.Close())
 	}
-	service := api.New(n)
 	sec := newSecurity(cfg.Secrets, service, log)
 	// The clients' server has no peer service, so no credential can pass for a member.
 	members, rpc := newGRPCServer(service), newGRPCServer(service, sec.serverOptions()...)
@@ -97,7 +103,9 @@ func Run(ctx context.Context, cfg Config) error {
 	// These listeners fail only by being closed, so no Serve has anything to report.
 	var serving sync.WaitGroup
 	memberSide, clientSide, httpSide := newSide(listener.Addr()), newSide(listener.Addr()), newSide(listener.Addr())
-	serving.Go(func() { split(listener, sec, memberSide, clientSide, httpSide, log) })
+	serving.Go(func() {
+		split(limitConnections(listener, cmp.Or(cfg.MaxConnections, connectionLimit()), log), sec, memberSide, clientSide, httpSide, log)
+	})
 	serving.Go(func() { _ = members.Serve(memberSide) })
 	serving.Go(func() { _ = rpc.Serve(clientSide) })
 	serving.Go(func() { _ = rpc.Serve(inner) })
@@ -105,6 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	collecting, stopCollecting := context.WithCancel(ctx)
 	serving.Go(func() { collect(collecting, n, service, log) })
 	serving.Go(func() { sec.run(collecting) })
+	serving.Go(func() { announceExpiry(collecting, certificate, log) })
 	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)
 	if cfg.Listening != nil {
 		cfg.Listening(listener.Addr())
@@ -143,7 +152,7 @@ func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 }
 
 func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Server {
-	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), extra),
+	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), service.CheckCluster(), extra),
 		grpc.MaxConcurrentStreams(maxStreamsPerConn),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetingLimit),

@@ -7,8 +7,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/quarrystone/tamp/internal/socket"
 )
 
 const (
@@ -21,9 +19,9 @@ const (
 
 // split deals the connections of one listener out to the two gRPC servers and to HTTP/1, so that each is
 // served by its own transport. It returns when the listener closes.
-func split(l net.Listener, sec security, memberSide, clientSide, httpSide *side, log *slog.Logger) {
+func split(l *limitedListener, sec security, memberSide, clientSide, httpSide *side, log *slog.Logger) {
 	for {
-		conn, err := l.Accept()
+		conn, spare, err := l.accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -35,7 +33,11 @@ func split(l net.Listener, sec security, memberSide, clientSide, httpSide *side,
 		}
 		go func() {
 			var start []byte
-			accepted, member, err := sec.accept(socket.Direct(conn))
+			accepted, member, err := sec.accept(conn)
+			if spare && (!member || sec.tls == nil) {
+				_ = conn.Close()
+				return
+			}
 			if err == nil {
 				start, err = greeting(accepted)
 			}

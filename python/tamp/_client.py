@@ -1,6 +1,5 @@
 import base64
 import contextlib
-import functools
 import json
 import os
 from collections.abc import Mapping, Sequence
@@ -18,7 +17,7 @@ from ._nodes import Message, Nodes
 from ._rows import as_table, fit_nulls
 from ._run import SortedRows, sort_types
 from ._snapshot import File, Snapshot
-from ._store import Store, checksum
+from ._store import Store, Stores, checksum
 
 # Those of "tamp up".
 _DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
@@ -61,7 +60,7 @@ class Client:
             os.fspath(ca) if ca else os.environ.get("TAMP_CA") or None,
             timeout,
         )
-        self._filesystem = filesystem
+        self._stores = Stores(filesystem)
 
     def close(self) -> None:
         self._nodes.close()
@@ -71,12 +70,6 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-    @functools.cached_property
-    def _store(self) -> Store:
-        # Only used after a call that a serving node answered, and that node is asked first.
-        settings = self._nodes.call("GET", "/v1/status").get("settings", {})
-        return Store(settings.get("store", {}), self._filesystem)
 
     def create_table(
         self, table: str, schema: pa.Schema, *, sort_by: Sequence[str], policy: Mapping[str, int] | None = None
@@ -111,7 +104,7 @@ class Client:
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {sorted_by}")
             if not declared and int(current["files"]):
                 with self.snapshot(table) as snapshot:
-                    wider = admit(_columns_of_files(snapshot.files, self._store), columns)
+                    wider = admit(_columns_of_files(snapshot.files, self._stores.of(snapshot._pin.granted)), columns)
             else:
                 wider = admit(declared, columns)
             if wider == declared:
@@ -181,7 +174,7 @@ class Client:
         try:
             for part in SortedRows(rows, columns, sort_by).parts(int(spec["policy"]["target_file_bytes"])):
                 path = f"{lease.granted['prefix']}{len(files)}.parquet"
-                self._store.put(path, part.data)
+                self._stores.of(lease.granted).put(path, part.data)
                 lease.progress += 1
                 first, last = (base64.b64encode(key).decode() for key in (part.min_key, part.max_key))
                 files.append(
@@ -215,7 +208,7 @@ class Client:
         pin = Lease(self._nodes, _path(table) + "/pins")
         try:
             parts = [line["result"] for line in self._nodes.stream("GET", f"{_path(table)}/files?{query}")]
-            store, listed = self._store, parts[0]["table"]
+            store, listed = self._stores.of(pin.granted), parts[0]["table"]
             if listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
             files = [

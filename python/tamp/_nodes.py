@@ -32,8 +32,16 @@ class _TryAgainError(Exception):
         self.throttled = throttled
 
 
+class _OtherClusterError(_TryAgainError):
+    """successor says that the node's cluster was restored from the client's."""
+
+    def __init__(self, reason: str, successor: bool) -> None:
+        super().__init__(reason)
+        self.successor = successor
+
+
 class Nodes:
-    """The coordinators. It is safe for threads, and across a fork."""
+    """The coordinators of one cluster. It is safe for threads, and across a fork."""
 
     def __init__(self, addresses: Sequence[str], credential: str | None, ca: str | None, timeout: float) -> None:
         if not addresses or not all(re.fullmatch(r"[^/\s]+:\d{1,5}", address) for address in addresses):
@@ -47,6 +55,8 @@ class Nodes:
         if credential:
             self._headers["Authorization"] = "Bearer " + _read_secret(credential)
             self._tls = ssl.create_default_context(cafile=ca)
+        # The cluster's id, which every call names so that another cluster refuses it. 0 until it is known.
+        self._cluster = 0
         self._preferred = random.randrange(len(addresses))
         self._lock = threading.Lock()
         # By process too: one that shared a socket with its parent could read the parent's answer.
@@ -73,10 +83,11 @@ class Nodes:
         while (left := deadline - time.monotonic()) > 0:
             address = self._addresses[at]
             rounds = min(failures // len(self._addresses), 8)
+            patience = min(_FIRST_PATIENCE * 2**rounds, _MAX_PATIENCE, left)
             try:
-                answer = self._ask(
-                    address, method, path, payload, min(_FIRST_PATIENCE * 2**rounds, _MAX_PATIENCE, left)
-                )
+                if not self._cluster:
+                    self._survey(patience)
+                answer = self._ask(address, method, path, payload, patience, self._cluster)
             except Error as error:
                 # A refusal of a repeated commit says nothing about the earlier tries.
                 if failures and path == "/v1/commit":
@@ -84,6 +95,8 @@ class Nodes:
                 raise
             except _TryAgainError as trouble:
                 troubles[address] = f"{address}: {trouble}"
+                if isinstance(trouble, _OtherClusterError) and trouble.successor:
+                    self._survey(patience)
                 pause = trouble.throttled
                 if pause is None:
                     failures += 1
@@ -94,13 +107,47 @@ class Nodes:
                 return answer
         raise NoVerdictError(f'the cluster did not answer in time ({"; ".join(troubles.values())}). See "tamp status"')
 
-    def _ask(self, address: str, method: str, path: str, payload: bytes | None, patience: float) -> list[Message]:
+    def _survey(self, patience: float) -> None:
+        """Learns which cluster the addresses are of, or follows one that was restored from it and has replaced it."""
+        found: dict[str, Message] = {}
+        denial: Error | None = None
+        for address in self._addresses[self._preferred :] + self._addresses[: self._preferred]:
+            try:
+                genesis = self._ask(address, "GET", "/v1/status", None, patience, None)[0].get("genesis")
+            except _TryAgainError:
+                continue
+            except Error as error:
+                denial = error
+                continue
+            if not genesis:
+                continue
+            found[address], cluster = genesis, int(genesis["cluster_id"])
+            listed = {member["address"] for member in genesis["members"]}
+            own = [
+                a for a in self._addresses if (int(found[a]["cluster_id"]) == cluster if a in found else a in listed)
+            ]
+            if cluster == self._cluster or (not self._cluster and 2 * len(own) > len(self._addresses)):
+                self._cluster = cluster
+                return
+        origin = f"{self._cluster:016x}-" if self._cluster else ""
+        choices = {a: int(g["cluster_id"]) for a, g in found.items() if g["restored_from"].startswith(origin)}
+        if len(set(choices.values())) > 1:
+            places = ", ".join(f"{address} is in {cluster:016x}" for address, cluster in sorted(choices.items()))
+            raise RefusedError("CONFLICT", f"the addresses are of different clusters ({places}); give the nodes of one")
+        if denial and not found and not self._cluster:
+            raise denial
+        self._cluster = next(iter(choices.values()), self._cluster)
+
+    def _ask(
+        self, address: str, method: str, path: str, payload: bytes | None, patience: float, cluster: int | None
+    ) -> list[Message]:
+        headers = self._headers if cluster is None else self._headers | {"Tamp-Cluster": f"{cluster:016x}"}
         connection = self._connection(address)
         connection.timeout = patience
         try:
             if connection.sock:
                 connection.sock.settimeout(patience)
-            connection.request(method, path, payload, self._headers)
+            connection.request(method, path, payload, headers)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -139,6 +186,8 @@ def _decode(status: int, text: bytes) -> list[Message]:
     for detail in error.get("details", []):
         if detail["@type"].endswith("/tamp.v1.Refusal"):
             code, wait_ms = detail["code"].removeprefix("REFUSAL_CODE_"), int(detail["retry_after_ms"])
+            if code == "OTHER_CLUSTER":
+                raise _OtherClusterError(reason, detail["successor"])
     if code == "THROTTLED":
         raise _TryAgainError(reason, throttled=max(wait_ms / 1000, 0.01))
     raise RefusedError(code, reason) if code else _TryAgainError(reason)

@@ -94,6 +94,24 @@ class Store:
             )
 
 
+class Stores:
+    """Opens the store that each lease names, so that a client follows a store that has moved."""
+
+    def __init__(self, filesystem: pa.fs.FileSystem | None) -> None:
+        self._filesystem = filesystem
+        self._opened: tuple[Message, Store] | None = None
+
+    def of(self, lease: Message) -> Store:
+        location, opened = lease.get("store") or {}, self._opened
+        if opened and opened[0] == location:
+            return opened[1]
+        if opened and self._filesystem is not None and opened[0]["endpoint"] != location["endpoint"]:
+            raise Error(f"the store has moved to {location['endpoint']}. Make a new Client, with a filesystem for it")
+        store = Store(location, self._filesystem)
+        self._opened = location, store
+        return store
+
+
 def checksum(data: pa.Buffer) -> int:
     """Returns the CRC32C, against which a merge checks the stored bytes."""
     crc = 0

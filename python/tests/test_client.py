@@ -259,3 +259,21 @@ def test_instance_metadata_is_asked_only_if_configured(events: str, metadata: st
         mock.shutdown()
     assert "an upload failed" in out and out.endswith(" None\n")
     assert bool(asked) == (metadata == "configured")
+
+
+def test_a_client_follows_a_moved_store_unless_its_filesystem_cannot() -> None:
+    old, new = ({"store": {"endpoint": f"http://127.0.0.1:{p}", "region": "", "bucket": f"b{p}"}} for p in (1, 2))
+    stores = _store.Stores(None)
+    assert stores.of(old) is stores.of(old)
+    assert stores.of(new).bucket == "b2"
+    stores = _store.Stores(pa.fs.LocalFileSystem())
+    stores.of(old)
+    with pytest.raises(tamp.Error, match="has moved"):
+        stores.of(new)
+
+
+def test_another_cluster_refuses_a_client(table: str) -> None:
+    with tamp.Client(os.environ["TAMP_CLUSTER"], timeout=2) as client:
+        client._nodes._cluster = 0xAB
+        with pytest.raises(tamp.NoVerdictError, match="not in the client's cluster"):
+            client.sequence(table, "p")

@@ -57,6 +57,9 @@ func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
 }
 
 func (c *Catalog) setCluster(version uint64, settings *tampv1.Settings) {
+	if !settings.GetStore().SameObjects(c.settings.GetStore()) {
+		c.storeMoved()
+	}
 	c.clusterVersion, c.settings = version, settings
 }
 

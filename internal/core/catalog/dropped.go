@@ -35,6 +35,9 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	if t.dropped {
 		return outcome
 	}
+	if req.GetIfEmpty() && t.size.files > 0 {
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q is no longer empty, so it was not dropped", req.GetTable())
+	}
 	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
 	if t.deletingPaused {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+

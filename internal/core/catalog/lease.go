@@ -32,6 +32,7 @@ type leaseSet struct {
 	byCounter  map[uint64]*lease
 	byClaim    map[ClaimID]*lease
 	byDeadline leaseHeap
+	holders    holders
 }
 
 func newLeaseSet() leaseSet {
@@ -92,6 +93,7 @@ func (c *Catalog) openLease(l *lease) *wire.Outcome {
 
 func (c *Catalog) addLease(l *lease) {
 	c.leases.byCounter[l.counter] = l
+	c.leases.holders.add(l, 1)
 	heap.Push(&c.leases.byDeadline, l)
 	if l.job != nil {
 		l.job.lease = l
@@ -104,6 +106,7 @@ func (c *Catalog) addLease(l *lease) {
 
 func (c *Catalog) closeLease(l *lease, v verdict) {
 	delete(c.leases.byCounter, l.counter)
+	c.leases.holders.add(l, -1)
 	heap.Remove(&c.leases.byDeadline, l.heapIndex)
 	if l.job != nil {
 		l.job.lease = nil
@@ -137,6 +140,7 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	})
 	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
 	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
+	m.lease.Store = c.settings.GetStore()
 	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, l.table.table
 	if j := l.job; j != nil {
 		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = j.ID, j.attempts, j.mayDropTombstones

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -15,6 +16,8 @@ const (
 	maxEntriesForIngest = 8
 	maxEntriesForGrant  = 16
 	maxOpenLeases       = 500_000
+	// Ingests and pins leave the rest to jobs, so no client can stop merging.
+	maxClientLeases = 400_000
 	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
 	maxGarbageFiles = 250_000_000
 
@@ -47,14 +50,31 @@ func (d *Dispatcher) ThrottleIngests(backlog int) string {
 	return d.busy(backlog >= maxEntriesForIngest)
 }
 
+// overShare says why a table or a credential may have no more ingests and pins, or "". Each may hold as many as
+// remain free. So one that leaks them stops at half of the limit, and leaves the other half to the rest.
+func (d *Dispatcher) overShare(table string, owner uint64) string {
+	t := d.catalog.Table(table)
+	if t == nil {
+		return ""
+	}
+	all, ofTable, ofOwner := d.catalog.ClientLeases(t.ID(), owner)
+	switch free := maxClientLeases - all; {
+	case ofTable >= free:
+		return fmt.Sprintf("table %q has %d of the shard's %d open ingests and pins, which is its limit: close some", table, ofTable, all)
+	case owner != 0 && ofOwner >= free:
+		return fmt.Sprintf("this credential holds %d of the shard's %d open ingests and pins, which is its limit: close some", ofOwner, all)
+	}
+	return ""
+}
+
 // Admit returns the refusal of a command that asks for a lease that it cannot have now, or nil.
 func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	var reason string
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Pin:
-		reason = d.busy(backlog >= maxEntriesForGrant)
+		reason = cmp.Or(d.busy(backlog >= maxEntriesForGrant), d.overShare(op.Pin.GetTable(), cmd.GetOwner()))
 	case *wire.Command_BeginIngest:
-		reason = d.ThrottleIngests(backlog)
+		reason = cmp.Or(d.ThrottleIngests(backlog), d.overShare(op.BeginIngest.GetTable(), cmd.GetOwner()))
 		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil && pressed(t) {
 			reason = fmt.Sprintf("table %q has %d runs waiting to be merged, above its limit of %d: add workers",
 				t.Spec().GetName(), t.Backlog(), t.Spec().GetPolicy().GetMaxBacklogRuns())

@@ -42,6 +42,7 @@ type Door struct {
 	waiting  int
 	answered []*Session
 	leaving  bool
+	shortage *wire.Shortage
 
 	workers     map[string]*worker
 	forgotAt    time.Duration
@@ -174,6 +175,9 @@ func (d *Door) Leave() {
 		d.flag(e.Value.(*Session))
 	}
 }
+
+// SetShortage tells the leaders, from now on, what the door's member is short of. Nil means nothing.
+func (d *Door) SetShortage(s *wire.Shortage) { d.shortage = s }
 
 // Sessions returns the number of open sessions.
 func (d *Door) Sessions() int { return d.sessions }

@@ -148,7 +148,14 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 	if o.command.GetResult() != nil {
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
+	outcome.Doubtful = o.sends > 1 && outcome.GetRefusal() != nil && mayRefuseItsCopy(o.command)
 	d.conclude(o, outcome)
+}
+
+// mayRefuseItsCopy reports whether a command may have had a lasting effect although a copy of it is refused.
+// A token's verdict is the same for every copy, and a lease that nobody hears of expires.
+func mayRefuseItsCopy(cmd *wire.Command) bool {
+	return cmd.Token() == nil && cmd.GetBeginIngest() == nil && cmd.GetPin() == nil
 }
 
 func (d *Door) conclude(o *op, outcome *wire.Outcome) {
@@ -204,7 +211,7 @@ func (d *Door) flush(l *link) {
 		l.forwards++
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
-			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now),
+			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
 			RestUs: uint32(d.rest.Microseconds()), Successors: l.successors, Relieved: d.now < d.relief.until,
 			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}

@@ -97,7 +97,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.answer(r, earlier)
 		} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
 			l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
-		} else if refusal := l.dispatcher.Admit(cmd, l.backlog()); refusal != nil {
+		} else if refusal := l.admit(cmd); refusal != nil {
 			l.throttledCalls++
 			l.answer(r, refusal)
 		} else {

@@ -28,6 +28,7 @@ type doorLink struct {
 	rest         time.Duration
 	relieved     bool
 	heardAt      time.Duration
+	shortage     *wire.Shortage
 
 	outcomes   []*wire.Outcome
 	offered    []*wire.Offer
@@ -52,7 +53,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		return nil
 	}
 	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
-	link.reach, link.heardAt = f.GetReach(), l.now
+	link.reach, link.heardAt, link.shortage = f.GetReach(), l.now, f.GetShortage()
 	link.rest, link.relieved = time.Duration(f.GetRestUs())*time.Microsecond, f.GetRelieved()
 	return link
 }

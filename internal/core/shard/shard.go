@@ -129,7 +129,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	}
 	s.catalog.Describe(status)
 	if s.leader != nil {
-		status.Throttled = cmp.Or(s.leader.slowLog(), s.dispatcher.ThrottleIngests(s.leader.backlog()))
+		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		for _, offer := range s.leader.doors[0].offered {
 			status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())

@@ -94,6 +94,15 @@ func readCurrentPair(certFile, keyFile string) (tls.Certificate, error) {
 	return pair, err
 }
 
+// Expiry returns when the first of the node's certificates expires, and the name of its file.
+func (s *Secrets) Expiry() (at time.Time, file string) {
+	public, member := s.clients.Certificates[0].Leaf.NotAfter, s.members.Certificates[0].Leaf.NotAfter
+	if member.Before(public) {
+		return member, memberCertFile
+	}
+	return public, CertFile
+}
+
 // ServerTLS serves both clients and members. IsMember tells their connections apart.
 func (s *Secrets) ServerTLS() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,11 +31,29 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.mayAlter(ctx, req); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(checkAll(req.Drop, true), checkAll(req.Merge, false), checkAll(req.Remove.GetIn(), false)); err != nil {
+		return nil, badRequest(err)
+	}
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 	return outcome.GetTable(), err
+}
+
+// checkAll keeps a bound that was left out, or is null, from widening a drop to the whole table.
+func checkAll(cells *tampv1.Cells, dropping bool) error {
+	if cells == nil {
+		return nil
+	}
+	narrowed := cells.Partition != nil || cells.MinWindow != nil || cells.MaxWindow != nil
+	if cells.All && narrowed {
+		return errors.New(`the request names all cells, and also a partition or a window; leave out "all" or the rest`)
+	}
+	if dropping && !cells.All && !narrowed {
+		return errors.New(`the drop names no partition and no window; to drop every row of the table, set "all"`)
+	}
+	return nil
 }
 
 // DropTable implements tampv1.TampServer.

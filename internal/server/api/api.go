@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,15 +28,15 @@ const (
 // Service implements tampv1.TampServer.
 type Service struct {
 	tampv1.UnimplementedTampServer
-	node *node.Node
-	// Counts the listings of more than one part.
-	longListings *semaphore.Weighted
+	node         *node.Node
+	certificate  Certificate
+	longListings listingShares
 	pieces       pieceMemo
 }
 
 // New returns the service of a node, which need not be in a cluster yet.
-func New(n *node.Node) *Service {
-	return &Service{node: n, longListings: semaphore.NewWeighted(maxLongListings)}
+func New(n *node.Node, certificate Certificate) *Service {
+	return &Service{node: n, certificate: certificate}
 }
 
 // LimitListings ends listings at an age. The deadline is put on the stream itself because a handler's
@@ -79,12 +78,13 @@ func statusOfFault(err error) error {
 }
 
 var codeOfRefusal = map[tampv1.RefusalCode]codes.Code{
-	tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST: codes.InvalidArgument,
-	tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND:   codes.NotFound,
-	tampv1.RefusalCode_REFUSAL_CODE_EXISTS:      codes.AlreadyExists,
-	tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:   codes.ResourceExhausted,
-	tampv1.RefusalCode_REFUSAL_CODE_DENIED:      codes.PermissionDenied,
-	tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:    codes.FailedPrecondition,
+	tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST:   codes.InvalidArgument,
+	tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND:     codes.NotFound,
+	tampv1.RefusalCode_REFUSAL_CODE_EXISTS:        codes.AlreadyExists,
+	tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:     codes.ResourceExhausted,
+	tampv1.RefusalCode_REFUSAL_CODE_DENIED:        codes.PermissionDenied,
+	tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:      codes.FailedPrecondition,
+	tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER: codes.Unavailable,
 }
 
 func statusOfRefusal(r *tampv1.Refusal) error {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,11 @@ const (
 
 var errNoLeader = status.Error(codes.Unavailable,
 	"this node cannot reach a leader, and the call may or may not have been applied; ask again, of any node")
+
+// errDoubtful replaces a refusal that the door cannot vouch for.
+func errDoubtful(refusal *tampv1.Refusal) error {
+	return status.Errorf(codes.Unavailable, "the call was resent after a fault, so it may or may not have been applied; its copy was told: %s", refusal.GetReason())
+}
 
 // exchange takes calls through a session of their own. Their ids are their indexes, and so are those of
 // the outcomes.
@@ -62,7 +68,9 @@ func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call)
 	for start := time.Now(); err == nil; {
 		select {
 		case <-done:
-			if ctx.Err() == nil {
+			if i := slices.IndexFunc(outcomes, (*wire.Outcome).GetDoubtful); i >= 0 {
+				err = errDoubtful(outcomes[i].Refusal)
+			} else if ctx.Err() == nil {
 				return outcomes, nil
 			}
 		case <-ctx.Done():

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -95,13 +94,13 @@ func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesReq
 		head.Sequences = slices.Collect(update.Sequences)
 	}
 	buffer := partBuffers.Get().(*[]byte)
-	w := listingWriter{stream: stream, limit: s.longListings}
+	w := listingWriter{stream: stream, table: filter.Table, shares: &s.longListings}
 	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
 	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
 		update.Encode(filter, &s.pieces, w.addSpan, w.addRuns)
 	}
-	if w.long {
-		defer w.limit.Release(1)
+	if w.release != nil {
+		defer w.release()
 	}
 	if w.err != nil {
 		return w.err
@@ -113,12 +112,13 @@ var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A listingWriter cuts a listing into parts.
 type listingWriter struct {
-	stream grpc.ServerStream
-	limit  *semaphore.Weighted
-	part   []byte // An encoded Listing.
-	size   int    // Of its runs and spans.
-	long   bool   // It counts against the limit.
-	err    error
+	stream  grpc.ServerStream
+	table   string
+	shares  *listingShares
+	part    []byte // An encoded Listing.
+	size    int    // Of its runs and spans.
+	release func() // Set once the listing has a second part, and so counts against the limit.
+	err     error
 }
 
 func (w *listingWriter) addRuns(runs []byte) bool {
@@ -140,12 +140,11 @@ func (w *listingWriter) makeRoom(size int) bool {
 		w.size += size
 		return true
 	}
-	if w.long = w.long || w.limit.TryAcquire(1); !w.long {
-		w.err = statusOfRefusal(&tampv1.Refusal{
-			Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 1000,
-			Reason: fmt.Sprintf("this node is sending %d long listings, which is the limit; ask again, of any node", maxLongListings),
-		})
-		return false
+	if w.release == nil {
+		w.release, w.err = w.shares.acquire(w.table, clientOf(w.stream.Context()))
+		if w.err != nil {
+			return false
+		}
 	}
 	w.err = w.stream.SendMsg(codec.Encoded(w.part))
 	w.part, w.size = w.part[:0], size

@@ -18,8 +18,6 @@ const (
 	// A part of a listing has more than this in runs only if it is a single one. With their framing,
 	// most parts then fit the codec's buffers of 128 KiB.
 	partBytes = 120 << 10
-	// Each long listing holds a part or two and an old version of its table.
-	maxLongListings = 2048
 	// ListTables lets the shard's loop go on after looking at this many.
 	tablesPerVisit = 512
 

@@ -25,7 +25,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 	if req.Detail && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the detail describes tables, so it needs the role reader, writer or admin")
 	}
-	own := s.node.Status()
+	own := s.NodeStatus()
 	if req.Detail {
 		own.Detail = s.node.Detail(ctx, req.Table)
 	}

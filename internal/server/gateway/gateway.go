@@ -3,23 +3,16 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/quarrystone/tamp/internal/node/codec"
 	routes "github.com/quarrystone/tamp/internal/server/gateway/routes"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -34,35 +27,18 @@ func init() { runtime.NewServeMux(runtime.SetQueryParameterParser(&strictQuery{}
 func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 	mux := runtime.NewServeMux(
 		// The default marshaler drops unknown fields, so a mistyped setting would pass unnoticed.
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{
 			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true},
 		}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithErrorHandler(writeError),
 		// Authorization is passed on regardless of this.
-		runtime.WithIncomingHeaderMatcher(noHeader),
+		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) { return name, strings.EqualFold(name, tampv1.ClusterHeader) }),
 		runtime.WithOutgoingHeaderMatcher(noHeader),
 	)
-	err := routes.RegisterTampHandlerClient(context.Background(), mux, tampv1.NewTampClient(conn))
-	return http.MaxBytesHandler(mux, maxBodyBytes), err
-}
-
-// boundedJSON refuses a body of too many parts before it decodes it.
-type boundedJSON struct{ runtime.JSONPb }
-
-func (j *boundedJSON) NewDecoder(r io.Reader) runtime.Decoder {
-	return runtime.DecoderFunc(func(v any) error {
-		body, err := io.ReadAll(r)
-		if err != nil {
-			return err
-		}
-		// This overcounts, but a commit of 10,000 files has about a quarter as many.
-		if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > codec.MaxParts {
-			return fmt.Errorf("the body has over %d fields and items; send them in several requests", codec.MaxParts)
-		}
-		return j.JSONPb.NewDecoder(bytes.NewReader(body)).Decode(v)
-	})
+	err := routes.RegisterTampHandlerClient(context.Background(), mux, tampv1.NewTampClient(strictConn{conn}))
+	return http.MaxBytesHandler(trackInput(mux), maxBodyBytes), err
 }
 
 func noHeader(string) (string, bool) { return "", false }
@@ -75,17 +51,4 @@ func writeError(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler,
 		}
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, m, w, r, err)
-}
-
-// strictQuery refuses unknown parameters. Ignoring a mistyped filter would give a wrong listing.
-type strictQuery struct{ runtime.DefaultQueryParser }
-
-func (q *strictQuery) Parse(msg proto.Message, values url.Values, filter *utilities.DoubleArray) error {
-	fields := msg.ProtoReflect().Descriptor().Fields()
-	for name := range values {
-		if fields.ByName(protoreflect.Name(name)) == nil && fields.ByJSONName(name) == nil {
-			return fmt.Errorf("this call has no parameter %q", name)
-		}
-	}
-	return q.DefaultQueryParser.Parse(msg, values, filter)
 }

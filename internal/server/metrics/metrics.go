@@ -1,6 +1,6 @@
 // Package metrics shows a node's status to Prometheus. It keeps nothing, so the commit path pays nothing for it.
 //
-// The only labels are the shard, the format and the build, so no number of tables or workers adds a series.
+// The only labels are the shard, the format, the build and the resource, so no number of tables or workers adds a series.
 package metrics
 
 import (
@@ -52,6 +52,11 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	s.gauge("ready", "1 if this node is fit to serve, as /readyz says.", one(status.Unfit == ""))
 	s.gauge("sessions", "Client sessions at this node's door.", float64(status.Sessions))
 	s.gauge("idle_slots", "Polls that wait at this node's door.", float64(status.WaitingSlots))
+	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires, or 0.", float64(status.CertificateExpiryUnix))
+	for _, r := range status.Resources {
+		s.with("resource", r.Name).gauge("resource_used_bytes", "The memory or disk in use.", float64(r.UsedBytes))
+		s.with("resource", r.Name).gauge("resource_limit_bytes", "The use at which ingests begin to be refused.", float64(r.LimitBytes))
+	}
 	detail := status.Detail
 	if detail.GetCommitSeconds() == nil {
 		return

@@ -121,6 +121,9 @@ func (c *cluster) warn() {
 		case len(behind[i]) > 0:
 			warn("%s is behind in %s.", m.Name, shards(behind[i]))
 		}
+		for _, warning := range m.Status.GetWarnings() {
+			warn("%s %s.", m.Name, warning)
+		}
 	}
 	for _, s := range c.Shards {
 		if s.BackupFailure != "" {

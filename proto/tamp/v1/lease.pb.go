@@ -1052,7 +1052,9 @@ type Refusal struct {
 	Reason       string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	RetryAfterMs uint64                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For CreateTableRequest.dropped_id.
-	DroppedId     uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
+	DroppedId uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
+	// With OTHER_CLUSTER: this node's cluster was restored from the one that the call names.
+	Successor     bool `protobuf:"varint,90,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,13 @@ func (x *Refusal) GetDroppedId() uint64 {
 		return x.DroppedId
 	}
 	return 0
+}
+
+func (x *Refusal) GetSuccessor() bool {
+	if x != nil {
+		return x.Successor
+	}
+	return false
 }
 
 var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
@@ -1179,13 +1188,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x90\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xae\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1d\n" +
 	"\n" +
-	"dropped_id\x18\x04 \x01(\x04R\tdroppedId*\xc6\x01\n" +
+	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\x12\x1c\n" +
+	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\xc6\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +

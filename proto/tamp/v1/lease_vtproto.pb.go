@@ -778,6 +778,18 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Successor {
+		i--
+		if m.Successor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DroppedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedId))
 		i--
@@ -1107,6 +1119,9 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.DroppedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedId))
+	}
+	if m.Successor {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3023,6 +3038,26 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Successor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

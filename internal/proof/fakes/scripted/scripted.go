@@ -61,9 +61,11 @@ type Frame struct {
 // New starts nodes, which stop with the test.
 func New(t testing.TB, nodes int) *Cluster {
 	c := &Cluster{t: t, frames: make(chan Frame, 1<<12)}
+	genesis := &tampv1.Genesis{ClusterId: 1, Shards: 1}
 	for i := range nodes {
 		n := &Node{Address: fmt.Sprintf("node%d", i), cluster: c, listener: bufconn.Listen(16 << 10)}
-		n.State.Store(&tampv1.NodeStatus{Ready: true})
+		genesis.Members = append(genesis.Members, &tampv1.Member{Address: n.Address})
+		n.State.Store(&tampv1.NodeStatus{Ready: true, Genesis: genesis, Settings: &tampv1.Settings{}})
 		n.server = grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
 		tampv1.RegisterTampServer(n.server, n)
 		go func() { _ = n.server.Serve(n.listener) }()

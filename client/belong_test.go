@@ -1,0 +1,138 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
+
+func connect(t *testing.T, nodes ...*servertest.Node) *client.Client {
+	t.Helper()
+	config := client.Config{InOrder: true}
+	for _, n := range nodes {
+		config.Addresses = append(config.Addresses, n.Address)
+	}
+	c, err := client.New(config)
+	check(err)
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func oneFile(ingest *client.Ingest) *tampv1.Run {
+	return &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("0"), Bytes: 1, Rows: 1}}}
+}
+
+func TestAClientKeepsToOneCluster(t *testing.T) {
+	t.Parallel()
+	ctx := timeout(t, 2*time.Minute)
+	ours, stranger := servertest.Start(t, 3, 1, 3, nil), servertest.Start(t, 1, 1, 1, nil)[0]
+	for _, n := range []*servertest.Node{ours[0], stranger} {
+		_, err := connect(t, n).CreateTable(ctx, events)
+		check(err)
+	}
+
+	divided := connect(t, stranger, ours[0])
+	if _, err := divided.BeginIngest(ctx, "events"); !client.IsRefused(err, conflict) || !strings.Contains(err.Error(), stranger.Address) {
+		t.Errorf("an ingest through a divided list: %v", err)
+	}
+	if _, err := divided.GetTable(ctx, "events"); !client.IsRefused(err, conflict) {
+		t.Errorf("a read through a divided list: %v", err)
+	}
+
+	mostly := connect(t, stranger, ours[1], ours[2])
+	ingest, err := mostly.BeginIngest(ctx, "events")
+	check(err)
+	_, err = ingest.Commit(ctx, oneFile(ingest))
+	check(err)
+	for c, want := range map[*client.Client]uint64{mostly: 1, connect(t, ours[0]): 1, connect(t, stranger): 0} {
+		if table, err := c.GetTable(ctx, "events"); err != nil || table.GetFiles() != want {
+			t.Errorf("got %v, %v, want %d files", table, err, want)
+		}
+	}
+}
+
+func TestAReusedAddressGetsNoCalls(t *testing.T) {
+	t.Parallel()
+	ctx := timeout(t, 2*time.Minute)
+	old := servertest.Start(t, 1, 1, 1, nil)[0]
+	c := connect(t, old)
+	_, err := c.CreateTable(ctx, events)
+	check(err)
+	old.Stop()
+
+	fresh := connect(t, servertest.Run(t, server.Config{Listen: old.Address}))
+	_, err = fresh.Init(ctx, client.InitOptions{Shards: 1})
+	check(err)
+	_, err = fresh.ListTables(ctx, "")
+	check(err)
+	for err == nil || !strings.Contains(err.Error(), "not in the client's cluster") {
+		if _, err = c.CreateTable(timeout(t, 200*time.Millisecond), events); !errors.Is(err, client.ErrUnknown) || ctx.Err() != nil {
+			t.Fatalf("the old cluster's client got %v", err)
+		}
+	}
+	if tables, err := fresh.ListTables(ctx, ""); len(tables) > 0 || err != nil {
+		t.Errorf("the new cluster has %v, %v", tables, err)
+	}
+}
+
+func TestAWriterThatDoesNotFollowAMovedStoreCannotCommit(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		cluster.Nodes[0].State.Load().Settings.Store = &tampv1.Store{Endpoint: "http://old", Bucket: "b"}
+		must(t, func() (*tampv1.NodeStatus, error) { return c.Status(t.Context()) })
+		begun := start(func() (*client.Ingest, error) { return c.BeginIngest(t.Context(), "t") })
+		grant := scripted.Grant(1)
+		grant.Lease.Store = &tampv1.Store{Endpoint: "http://new", Bucket: "b"}
+		cluster.Expect("begin_ingest").Answer(grant)
+		ingest := must(t, begun)
+		if _, err := ingest.Commit(t.Context()); !client.IsRefused(err, conflict) {
+			t.Fatalf("a writer that knows only the old store got %v", err)
+		}
+		ingest.Location()
+		commit := start(func() (uint64, error) { return ingest.Commit(t.Context()) })
+		cluster.Expect("commit").Answer(scripted.Verdict(committed))
+		must(t, commit)
+	})
+}
+
+func TestARefusalAfterAnUnansweredTryIsAnUnknownOutcome(t *testing.T) {
+	for _, arrived := range []bool{true, false} {
+		script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+			cluster.Nodes[0].Table, cluster.Nodes[1].Table = tableAfter(0, errUnavailable), tableAfter(0, refusal(conflict))
+			if !arrived {
+				cluster.Nodes[0].Kill()
+			}
+			err := c.DropEmptyTable(t.Context(), "t", 1)
+			if errors.Is(err, client.ErrUnknown) != arrived || client.IsRefused(err, conflict) == arrived {
+				t.Fatalf("the first try arrived: %v; got %v", arrived, err)
+			}
+		})
+	}
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		commit := startCommit(t.Context(), c)
+		cluster.Expect("commit").Node.Kill()
+		cluster.Expect("commit").Answer(scripted.Refusal(tampv1.RefusalCode_REFUSAL_CODE_DENIED))
+		if _, err := commit(); !errors.Is(err, client.ErrUnknown) {
+			t.Fatalf("a commit whose credential was revoked after its first copy got %v", err)
+		}
+	})
+}
+
+func TestStatusWaitsForANodeThatHasItsSettings(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		n := cluster.Nodes[0]
+		loaded := n.State.Swap(&tampv1.NodeStatus{Genesis: n.State.Load().GetGenesis()})
+		time.AfterFunc(3*time.Second, func() { n.State.Store(loaded) })
+		if state, err := c.Status(t.Context()); err != nil || state.GetSettings() == nil {
+			t.Fatal(state, err)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A client belongs to one cluster. It learns which before its first call, and names it in every call, so a
+// node of another cluster refuses the call instead of acting on it. That covers both an address that was
+// mistyped and one that is later reused.
+type membership struct {
+	id atomic.Uint64 // 0 until it is known.
+	// A node has refused a call as another cluster's, and that cluster may have been restored from this one.
+	doubted atomic.Bool
+	// surveying holds a token while one goroutine asks the nodes, and the others wait for its result.
+	surveying chan struct{}
+}
+
+// ClusterID returns the id of the cluster to which the client belongs, asking the nodes if this is its first
+// call. It returns 0 if no node that answers is in a cluster, and a conflict if the addresses are divided
+// between clusters.
+func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
+	m := &c.membership
+	if id := m.id.Load(); id != 0 && !m.doubted.Load() {
+		return id, nil
+	}
+	select {
+	case m.surveying <- struct{}{}:
+		defer func() { <-m.surveying }()
+	case <-ctx.Done():
+		return 0, unknownError(ctx.Err(), nil)
+	}
+	id := m.id.Load()
+	if id != 0 && !m.doubted.Load() {
+		return id, nil
+	}
+	defer m.doubted.Store(false)
+	id, err := c.survey(ctx, id)
+	m.id.Store(id)
+	return id, err
+}
+
+// naming returns a context whose calls name the client's cluster. Every cluster refuses the id 0.
+func (c *Client) naming(ctx context.Context) (context.Context, error) {
+	id, err := c.ClusterID(ctx)
+	return metadata.AppendToOutgoingContext(ctx, tampv1.ClusterHeader, tampv1.FormatClusterID(id)), err
+}
+
+// isOtherCluster reports whether a node refused a call because it is not of the client's cluster.
+func (c *Client) isOtherCluster(err error) bool {
+	if refusalOf(err).GetCode() != tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER {
+		return false
+	}
+	if refusalOf(err).GetSuccessor() {
+		c.membership.doubted.Store(true)
+	}
+	return true
+}
+
+// survey asks the nodes which cluster they are in, and returns the one that the client should belong to.
+// Usually the first answer settles it, so the other nodes are asked only if that is slow or does not.
+func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		address string
+		genesis *tampv1.Genesis
+		refusal *tampv1.Refusal
+	}
+	replies := make(chan reply, len(c.nodes))
+	ask := func(nodes []*node) {
+		for _, n := range nodes {
+			go func() {
+				state, err := n.Status(ctx, &tampv1.StatusRequest{}) // The call that follows reports any other trouble.
+				replies <- reply{n.address, state.GetGenesis(), refusalOf(err)}
+			}()
+		}
+	}
+	ask(c.nodes[:1])
+	unasked := c.nodes[1:]
+
+	found := clusters{}
+	var denial *tampv1.Refusal
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for waiting, silent := len(c.nodes), time.Duration(0); waiting > 0 && silent < silenceLimit; {
+		select {
+		case r := <-replies:
+			waiting--
+			denial = cmp.Or(r.refusal, denial)
+			if r.genesis != nil {
+				found[r.address] = r.genesis
+			}
+			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && found.hasMajority(r.genesis, c.nodes)) {
+				return id, nil
+			}
+		case <-ticker.C:
+			yieldTick()
+			silent += tick
+		case <-ctx.Done():
+			return current, unknownError(ctx.Err(), nil)
+		}
+		ask(unasked)
+		unasked = nil
+	}
+	if current == 0 && len(found) == 0 && denial != nil {
+		return 0, refusedError(denial)
+	}
+	return found.choose(current)
+}
+
+// clusters holds the genesis that each address answered with.
+type clusters map[string]*tampv1.Genesis
+
+// hasMajority reports whether over half of the nodes are in a cluster, by their own word or by its list of members.
+func (found clusters) hasMajority(genesis *tampv1.Genesis, nodes []*node) bool {
+	count := 0
+	for _, n := range nodes {
+		own, answered := found[n.address]
+		listed := slices.ContainsFunc(genesis.GetMembers(), func(m *tampv1.Member) bool { return m.GetAddress() == n.address })
+		if own.GetClusterId() == genesis.GetClusterId() || !answered && listed {
+			count++
+		}
+	}
+	return count > len(nodes)/2
+}
+
+// choose decides once every node has answered or had its time, and none is in the current cluster.
+func (found clusters) choose(current uint64) (uint64, error) {
+	ids := map[uint64]bool{}
+	var places []string
+	for address, genesis := range found {
+		if current == 0 || genesis.Succeeds(current) {
+			ids[genesis.GetClusterId()] = true
+			places = append(places, fmt.Sprintf("%s is in %s", address, tampv1.FormatClusterID(genesis.GetClusterId())))
+		}
+	}
+	switch len(ids) {
+	case 0:
+		return current, nil
+	case 1:
+		return slices.Collect(maps.Keys(ids))[0], nil
+	}
+	slices.Sort(places)
+	return current, conflict("the addresses are of different clusters (%s); give the nodes of one", strings.Join(places, ", "))
+}

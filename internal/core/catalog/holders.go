@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// holders counts the open ingests and pins, so that admission can tell whose they are. Attempts are left
+// out, since the number of workers bounds them.
+type holders struct {
+	total            int
+	byTable, byOwner map[uint64]int
+}
+
+func (h *holders) add(l *lease, n int) {
+	if l.job != nil {
+		return
+	}
+	if h.byTable == nil {
+		h.byTable, h.byOwner = map[uint64]int{}, map[uint64]int{}
+	}
+	h.total += n
+	addCount(h.byTable, l.table.table, n)
+	addCount(h.byOwner, l.owner, n)
+}
+
+func addCount(counts map[uint64]int, key uint64, n int) {
+	counts[key] += n
+	if counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// ClientLeases returns how many ingests and pins are open: in all, of one table, and of one credential.
+func (c *Catalog) ClientLeases(table, owner uint64) (all, ofTable, ofOwner int) {
+	h := &c.leases.holders
+	return h.total, h.byTable[table], h.byOwner[owner]
+}
+
+// storeMoved ends every attempt and ingest. Their holders upload to the old store, where nobody would find the files.
+func (c *Catalog) storeMoved() {
+	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
+		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
+	}
+}
+
+// Files returns the number of the table's live files.
+func (t *tableState) Files() uint64 { return t.size.files }

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func createTable(name string) *wire.Command {
+	return &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: name, Format: "f"}}}}
+}
+
+func TestAShortageStopsLargeTablesFirstAndNeverAMajorityThatHasRoom(t *testing.T) {
+	l, tokens := newLone(t, 1)
+	l.do(t, createTable("small"))
+	file := &tampv1.File{Path: catalog.Prefix("tamp", l.catalog.Table("t").ID(), tokens[0]) + "0", Bytes: 1, Rows: 1}
+	result := catalog.ResultOf(&tampv1.CommitRequest{Token: tokens[0], Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
+	l.do(t, &wire.Command{Op: &wire.Command_Result{Result: result}})
+
+	l.cfg.Replica.Members = []uint64{1, 2, 3}
+	l.cfg.Genesis.Members = append(l.cfg.Genesis.Members, &tampv1.Member{Id: 2}, &tampv1.Member{Id: 3})
+	large, all := &wire.Shortage{Reason: "is short", LargeTableFiles: 1}, &wire.Shortage{Reason: "is short"}
+	for _, c := range []struct {
+		shortages []*wire.Shortage // Of the members that are up.
+		refused   string
+	}{
+		{[]*wire.Shortage{all, nil, nil}, ""},
+		{[]*wire.Shortage{nil, all}, "t small "},
+		{[]*wire.Shortage{all, large, nil}, "t "},
+		{[]*wire.Shortage{all, all, nil}, "t small "},
+	} {
+		l.leader.doors = nil
+		for i, s := range c.shortages {
+			l.leader.doors = append(l.leader.doors, &doorLink{member: uint64(i + 1), heardAt: l.now, shortage: s})
+		}
+		var refused strings.Builder
+		for _, table := range []string{"t", "small"} {
+			if l.leader.admit(beginIngest(table)) != nil {
+				refused.WriteString(table + " ")
+			}
+		}
+		if refused.String() != c.refused {
+			t.Errorf("%v: refused %q, want %q", c.shortages, refused.String(), c.refused)
+		}
+	}
+}
+
+func TestWhoeverLeaksPinsIsTheOneRefused(t *testing.T) {
+	l, _ := newLone(t, 0)
+	l.do(t, createTable("other"))
+	pin := func(table string, owner uint64) *wire.Command {
+		return &wire.Command{Owner: owner, Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: table}}}
+	}
+	for leak := pin("t", 7); l.leader.admit(leak) == nil; {
+		l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{leak}})
+	}
+	for want, cmd := range map[string]*wire.Command{`table "t"`: pin("t", 8), "this credential": pin("other", 7)} {
+		if reason := l.leader.admit(cmd).GetRefusal().GetReason(); !strings.Contains(reason, want) {
+			t.Errorf("got %q, want it to name %s", reason, want)
+		}
+	}
+	if refusal := l.leader.admit(pin("other", 8)); refusal != nil || l.dispatcher.Throttle(0) != "" {
+		t.Errorf("another table got %v, and jobs %q", refusal, l.dispatcher.Throttle(0))
+	}
+}

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Memory and disk free up slowly, so a writer that is refused for them need not hurry back.
+const shortageRetryMs = 1000
+
+// shortage says why a table with this many files must not grow, or returns "". Replicas hold the same catalog, so they
+// would run out together. One that is short by itself stops nothing while a majority is up and has room.
+func (l *leader) shortage(files uint64) string {
+	isShort := func(link *doorLink) bool { return link.shortage != nil && files >= link.shortage.GetLargeTableFiles() }
+	if !slices.ContainsFunc(l.doors, isShort) {
+		return ""
+	}
+	replicas := l.cfg.Replica.Members
+	reason, withRoom := "", 0
+	for i, link := range l.doors {
+		switch {
+		case !slices.Contains(replicas, link.member) || l.now-link.heardAt >= doorSilence:
+		case isShort(link):
+			reason = l.cfg.Genesis.GetMembers()[i].GetName() + " " + link.shortage.GetReason()
+		default:
+			withRoom++
+		}
+	}
+	if withRoom > len(replicas)/2 {
+		return ""
+	}
+	return reason
+}
+
+// admit returns the refusal of a command that must wait for now, or nil.
+func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
+	if cmd.GetBeginIngest() != nil || cmd.GetImport() != nil || cmd.GetCreateTable() != nil {
+		if refusal := l.refuseGrowth(cmd.TableName()); refusal != nil {
+			return refusal
+		}
+	}
+	return l.dispatcher.Admit(cmd, l.backlog())
+}
+
+func (l *leader) refuseGrowth(table string) *wire.Outcome {
+	var files uint64
+	if t := l.catalog.Table(table); t != nil {
+		files = t.Files()
+	}
+	reason := l.shortage(files)
+	if reason == "" {
+		return nil
+	}
+	if l.shortage(0) == "" {
+		reason += fmt.Sprintf(", and table %q is among the largest, with %d files", table, files)
+	}
+	refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s: merge or drop files, or give the coordinators more", reason)
+	refusal.Refusal.RetryAfterMs = shortageRetryMs
+	return refusal
+}

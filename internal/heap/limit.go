@@ -1,0 +1,32 @@
+package heap
+
+import (
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Limit returns the memory that this process may use: the least of the machine's, its cgroup's, its limit on
+// data and GOMEMLIMIT.
+var Limit = sync.OnceValue(func() uint64 {
+	limit := uint64(math.MaxInt64)
+	if os.Getenv("GOMEMLIMIT") != "" {
+		limit = uint64(debug.SetMemoryLimit(-1))
+	}
+	for _, source := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, fromDataLimit} {
+		if bytes, err := source(); err == nil && bytes > 0 {
+			limit = min(limit, bytes)
+		}
+	}
+	return limit
+})
+
+func fromDataLimit() (uint64, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
+	return limit.Cur, err
+}

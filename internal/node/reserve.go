@@ -1,0 +1,119 @@
+package node
+
+import (
+	"fmt"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/quarrystone/tamp/internal/heap"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A node keeps a reserve of memory and of disk, so that it can still merge, delete, save a snapshot and restart when
+// the catalog has grown as far as it may. As use rises, the node first warns, then has leaders refuse the ingests of
+// the largest tables, and then those of all.
+const (
+	measureEvery = 250 * time.Millisecond
+	// The heap is measured only by a collection, and a node that refuses ingests might not have one for minutes.
+	collectEveryWhileShort = 10 * time.Second
+	// A table is among the largest if it has this part of the node's files.
+	largeTableShare = 16
+)
+
+// A gauge is one resource's use, and the uses at which each step is taken.
+type gauge struct {
+	name                         string
+	used, warn, large, allTables uint64
+}
+
+// memoryGauge keeps half of the memory free, since a replica that is sent a snapshot holds two catalogs for a moment.
+func memoryGauge(used, limit uint64) gauge {
+	return gauge{name: "memory", used: used, warn: limit / 10 * 3, large: limit / 10 * 4, allTables: limit / 2}
+}
+
+// diskGauge keeps room for new snapshots, which are about as large as the catalog is in memory, and for the log between them.
+func diskGauge(size, free, catalogBytes uint64) gauge {
+	reserve := min(catalogBytes+min(size/8, 1<<30), size/4)
+	return gauge{name: "disk", used: size - free, warn: size - 3*reserve, large: size - reserve*3/2, allTables: size - reserve}
+}
+
+// reserves is one reading of the gauges. It never changes.
+type reserves struct {
+	resources []*tampv1.Resource
+	warnings  []string
+	shortage  *wire.Shortage
+}
+
+func judgeReserves(gauges []gauge, files uint64) *reserves {
+	r := &reserves{}
+	for _, g := range gauges {
+		r.resources = append(r.resources, &tampv1.Resource{Name: g.name, UsedBytes: g.used, LimitBytes: g.large})
+		if g.used < g.warn {
+			continue
+		}
+		r.warnings = append(r.warnings, fmt.Sprintf(
+			`uses %s of %s. The largest tables' ingests are refused from %s, and all from %s. See "Memory or disk runs short" in the runbook`,
+			humanize.IBytes(g.used), g.name, humanize.IBytes(g.large), humanize.IBytes(g.allTables)))
+		if g.used >= g.allTables {
+			r.shortage = &wire.Shortage{Reason: "is short of " + g.name}
+		} else if g.used >= g.large && r.shortage == nil {
+			r.shortage = &wire.Shortage{Reason: "is short of " + g.name, LargeTableFiles: max(files/largeTableShare, 1)}
+		}
+	}
+	return r
+}
+
+// keepReserves measures until the node stops.
+func (n *Node) keepReserves(m *member) {
+	memoryLimit := n.cfg.MemoryBytes
+	if memoryLimit == 0 {
+		memoryLimit = heap.Limit()
+	}
+	var collectedAt, warnedAt time.Time
+	ticker := time.NewTicker(measureEvery)
+	defer ticker.Stop()
+	for last := (&reserves{}); ; {
+		memory := memoryGauge(readMetric("/gc/heap/live:bytes"), memoryLimit)
+		r := judgeReserves(append(n.diskGauges(memory.used), memory), m.files())
+		n.reserves.Store(r)
+		if r.shortage != nil || last.shortage != nil {
+			m.door.mailbox.post(func(time.Duration) { m.door.door.SetShortage(r.shortage) })
+		}
+		if len(r.warnings) > 0 && time.Since(warnedAt) >= time.Minute {
+			warnedAt = time.Now()
+			n.cfg.Logger.Warn("this node is running short", "state", r.warnings)
+		}
+		if memory.used >= memory.large && time.Since(collectedAt) >= collectEveryWhileShort {
+			runtime.GC()
+			collectedAt = time.Now()
+		}
+		last = r
+		select {
+		case <-ticker.C:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// diskGauges is empty if the file system does not give its size.
+func (n *Node) diskGauges(catalogBytes uint64) []gauge {
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(n.cfg.DataDir, &fs); err != nil || fs.Blocks == 0 {
+		return nil
+	}
+	block := uint64(fs.Bsize)
+	return []gauge{diskGauge(fs.Blocks*block, fs.Bavail*block, catalogBytes)}
+}
+
+// files returns the number of live files in the member's replicas.
+func (m *member) files() (files uint64) {
+	for _, h := range m.hosted {
+		files += h.view.Load().status.Files
+	}
+	return files
+}

@@ -1,0 +1,18 @@
+package node
+
+import "testing"
+
+func TestAReserveWarnsThenStopsLargeTablesThenAll(t *testing.T) {
+	const gib = 1 << 30
+	for name, steps := range map[string][4]gauge{
+		"memory": {memoryGauge(29, 100), memoryGauge(30, 100), memoryGauge(40, 100), memoryGauge(50, 100)},
+		"disk":   {diskGauge(100*gib, 7*gib, gib), diskGauge(100*gib, 6*gib, gib), diskGauge(100*gib, 3*gib, gib), diskGauge(100*gib, 2*gib, gib)},
+	} {
+		for step, g := range steps {
+			r := judgeReserves([]gauge{g}, 1600)
+			if (len(r.warnings) > 0) != (step > 0) || (r.shortage != nil) != (step > 1) || (r.shortage.GetLargeTableFiles() == 100) != (step == 2) {
+				t.Errorf("%s, step %d: %v and %v", name, step, r.warnings, r.shortage)
+			}
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWhoeverFillsTheListingsIsTheOneRefused(t *testing.T) {
+	for holder, next := range map[string]func(i int) (table, client string){
+		`table "big"`: func(i int) (string, string) { return "big", fmt.Sprint("client ", i) },
+		"the leak":    func(i int) (string, string) { return fmt.Sprint(i), "the leak" },
+	} {
+		var shares listingShares
+		var release func()
+		for i := range maxLongListings / 2 {
+			release, _ = shares.acquire(next(i))
+		}
+		if _, err := shares.acquire(next(-1)); err == nil || !strings.Contains(err.Error(), holder) {
+			t.Errorf("%s got %v", holder, err)
+		}
+		release()
+		if _, err := shares.acquire(next(-1)); err != nil {
+			t.Errorf("%s closed one, and got %v", holder, err)
+		}
+		if _, err := shares.acquire("other", "another"); err != nil {
+			t.Errorf("beside %s, another got %v", holder, err)
+		}
+	}
+}
+
+func TestACertificatesExpiryIsAnnouncedAMonthBefore(t *testing.T) {
+	c := Certificate{Expiry: time.Date(2030, 3, 1, 0, 0, 0, 0, time.UTC), File: "tls.crt"}
+	if warning := c.Warning(c.Expiry.AddDate(0, 0, -31)) + (Certificate{}).Warning(c.Expiry); warning != "" {
+		t.Error(warning)
+	}
+	if warning := c.Warning(c.Expiry.AddDate(0, 0, -29)); !strings.Contains(warning, "tls.crt") || !strings.Contains(warning, "2030-03-01") {
+		t.Errorf("got %q", warning)
+	}
+}
