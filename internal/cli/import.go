@@ -29,6 +29,7 @@ const (
 type importCmd struct {
 	Manifest   string `arg:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
 	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
+	Undo       bool   `commandLineOnly:"" help:"Drop the manifest's tables and free their paths, if nothing has been written to them or merged. No object is deleted."`
 	Edited     bool   `commandLineOnly:"" help:"Take an export whose lines you have changed. Otherwise one with lost, moved or changed lines is refused."`
 	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check that each object is in the store at its size, which takes a request for each. On by default."`
 	connectFlags
@@ -40,7 +41,7 @@ func (*importCmd) Help() string {
   {"spec":{"name":"events","format":"sstable"}}
   {"table":"events","files":[{"path":"old/1.sst","bytes":4096,"rows":80,"min_key_text":"a","max_key_text":"m"}]}
 
-Nothing changes unless the whole manifest is sound, and agrees with the store. If an import is interrupted, run it again. A path is imported once, for ever. The tables' merging is left paused.`
+Nothing changes unless the whole manifest is sound, and agrees with the store. If an import is interrupted, run it again. The tables' merging is left paused. Until a table is merged or written to, --undo takes its import back.`
 }
 
 // An importing is one table's part of an import.
@@ -62,6 +63,9 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 	return c.stream(ctx, func(conn *connection) error {
 		var all, fresh int
 		tables, err := c.read(out, conn)
+		if err == nil && c.Undo {
+			return c.undo(ctx, out, conn, tables)
+		}
 		for _, t := range tables {
 			all += filesIn(t.Runs)
 		}

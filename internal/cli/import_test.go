@@ -62,6 +62,30 @@ func TestAPathIsImportedOnceAcrossShardsAndDrops(t *testing.T) {
 	}
 }
 
+func TestAnImportThatNothingHasUsedCanBeUndone(t *testing.T) {
+	nodes := servertest.Start(t, 3, 3, 1, nil)
+	// The same paths go from table to table, and so from shard to shard.
+	for i := range 8 {
+		r := importRig{t, nodes[i%len(nodes)].Address}
+		text := manifestOf(fmt.Sprint("t", i/2), 0, 2)
+		text = strings.ReplaceAll(text, `"rows":"1"`, fmt.Sprintf(`"rows":%d`, i+1))
+		r.expect("Imported 2 files", text, "import", "-")
+		r.expect("would drop 1 table", text, "import", "-", "--undo", "--dry-run")
+		r.expect("the manifest names only 1", manifestOf(fmt.Sprint("t", i/2), 0, 1), "import", "-", "--undo")
+		r.expect("was already imported", manifestOf("other", 0, 1), "import", "-")
+		r.expect("Dropped 1 table", text, "import", "-", "--undo")
+		r.expect("Dropped 1 table", text, "import", "-", "--undo")
+		r.expect("there is no table", "", "table", "show", fmt.Sprint("t", i/2))
+	}
+	r := importRig{t, nodes[0].Address}
+	both := manifestOf("unused", 0, 2) + manifestOf("used", 2, 4)
+	r.expect("Imported 4 files", both, "import", "-")
+	r.expect("Removed", "", "table", "remove-file", "used", "old/2", "--yes")
+	r.expect(`nothing was changed: `, both, "import", "-", "--undo")
+	r.expect("merged or removed", both, "import", "-", "--undo")
+	r.expect("old/1", "", "files", "unused")
+}
+
 // interrupter cancels a command when it first reports imported files.
 type interrupter struct{ cancel func() }
 

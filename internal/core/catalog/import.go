@@ -29,7 +29,10 @@ type imports struct {
 }
 
 func checkImport(req *tampv1.ImportRequest) error {
-	if req.GetId() == 0 && !req.GetDryRun() {
+	if req.GetUndo() && (len(req.GetRuns())+len(req.GetSequences()) > 0 || req.GetMore()) {
+		return errors.New("an undo takes back the whole table, so it has no runs or sequences")
+	}
+	if req.GetId() == 0 && !req.GetDryRun() && !req.GetUndo() {
 		return errors.New("the import lacks the table's id")
 	}
 	for _, s := range req.GetSequences() {
@@ -89,6 +92,9 @@ func CheckOutsideRoot(root string, run *tampv1.Run) error {
 
 // JudgeImport returns the refusal that an import would get, or else which of its runs are present.
 func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
+	if req.GetUndo() {
+		return c.judgeUndo(req)
+	}
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
 	t := c.byName[req.GetTable()]
 	switch {
@@ -142,6 +148,9 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	outcome := c.JudgeImport(req)
 	if outcome.GetRefusal() != nil || req.GetDryRun() {
 		return outcome
+	}
+	if req.GetUndo() {
+		return c.undoImport(outcome.GetTable())
 	}
 	t := c.tables[req.GetId()]
 	c.touch(t)

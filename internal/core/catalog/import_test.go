@@ -36,6 +36,26 @@ func withImported(runs int, run func(int) *tampv1.Run) *Catalog {
 	return c
 }
 
+func TestAnUndoneImportLeavesNothingToDelete(t *testing.T) {
+	c := withImported(150, oldRun)
+	id := c.Table("t").ID()
+	undo := &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: id, Undo: true}}}
+	submit(c, oldRun(0), oldRun(1))
+	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.tables[id].Info().GetGarbageFiles() != 0 {
+		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.tables[id].Info())
+	}
+	c = reloaded(t, c)
+	again := applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "g"}}}})
+	applyOne(c, &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: again.GetTable().GetId(), Runs: []*tampv1.Run{oldRun(0)}}}})
+	// A delayed retry does not reach the new table.
+	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.Table("t").Info().GetFiles() != 1 {
+		t.Fatalf("the retry gives %v, and leaves %v", outcome, c.Table("t").Info())
+	}
+	if err := c.Check(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func submit(c *Catalog, inputs ...*tampv1.Run) *wire.Outcome {
 	return applyOne(c, &wire.Command{Op: &wire.Command_SubmitJob{SubmitJob: &tampv1.SubmitJobRequest{Table: "t", Inputs: inputs}}})
 }

@@ -31,9 +31,17 @@ type ledgerEntry struct {
 	fingerprint uint64
 }
 
-func (l *ledger) get(path string) (ledgerEntry, bool) { return l.entries.Get(xxhash.Sum64String(path)) }
-func (l *ledger) set(path string, e ledgerEntry)      { l.entries.Set(xxhash.Sum64String(path), e) }
-func (l *ledger) copy() ledger                        { return ledger{*l.entries.Copy()} }
+// get finds no path of a table whose import was undone.
+func (l *ledger) get(path string) (ledgerEntry, bool) {
+	e, ok := l.entries.Get(xxhash.Sum64String(path))
+	if !ok || l.undone(e.table) {
+		return ledgerEntry{}, false
+	}
+	return e, true
+}
+
+func (l *ledger) set(path string, e ledgerEntry) { l.entries.Set(xxhash.Sum64String(path), e) }
+func (l *ledger) copy() ledger                   { return ledger{*l.entries.Copy()} }
 
 func (l *ledger) pages() uint64 {
 	return uint64((l.entries.Len() + ledgerPageEntries - 1) / ledgerPageEntries)
@@ -68,6 +76,9 @@ func (l *ledger) loadPage(from *snapshotReader) error {
 // Reservation returns what an import must first get from LedgerShard, if its table is elsewhere.
 func Reservation(req *tampv1.ImportRequest) *wire.ReservePaths {
 	reservation := &wire.ReservePaths{Table: req.GetId()}
+	if req.GetUndo() {
+		reservation.Paths = []string{undoMark(req.GetId())}
+	}
 	for _, run := range req.GetRuns() {
 		for _, f := range run.GetFiles() {
 			reservation.Paths = append(reservation.Paths, f.GetPath())

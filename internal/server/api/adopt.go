@@ -4,9 +4,12 @@ import (
 	"context"
 	"strconv"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,6 +19,12 @@ func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv
 	call, _, err := s.route(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	if err != nil {
 		return nil, err
+	}
+	if req.Undo && req.DryRun {
+		return s.judgeImportIn(ctx, req, call.Shard, call.Shard)
+	}
+	if req.Undo {
+		return s.undoImport(ctx, call)
 	}
 	if req.DryRun {
 		return s.judgeImport(ctx, req, call.Shard)
@@ -33,6 +42,19 @@ func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv
 	}
 	outcome, err := s.perform(ctx, call)
 	return &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}, err
+}
+
+// undoImport frees the paths in the ledger only once their table is gone. Repeating it finishes either step.
+func (s *Service) undoImport(ctx context.Context, call door.Call) (*tampv1.ImportResponse, error) {
+	outcome, err := s.perform(ctx, call)
+	if err == nil && call.Shard != catalog.LedgerShard {
+		undo := catalog.Reservation(&tampv1.ImportRequest{Id: outcome.GetTable().GetId(), Undo: true})
+		if _, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: undo}}); err != nil {
+			// The table is dropped, so this must not look like a refusal.
+			return nil, status.Errorf(codes.Unavailable, "the table is dropped, but its paths are not yet free: %v", err)
+		}
+	}
+	return &tampv1.ImportResponse{Table: outcome.GetTable()}, err
 }
 
 // judgeImport asks the table's shard and the ledger's. It logs nothing.

@@ -35,7 +35,10 @@ type ImportRequest struct {
 	// Judge the request, and change nothing.
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Producers go on from these, so that one that replays its input adds no row twice.
-	Sequences     []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
+	// Takes back all of the table's imports, and drops it, unless it has been written to, merged or pinned. Its objects
+	// stay as they are, and may be imported again. The request has no runs. An id of 0 finishes an undo that was cut short.
+	Undo          bool `protobuf:"varint,7,opt,name=undo,proto3" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +113,13 @@ func (x *ImportRequest) GetSequences() []*Sequence {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *ImportRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
 }
 
 type ImportResponse struct {
@@ -446,14 +456,15 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xb5\x01\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xc9\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
 	"\x04runs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12/\n" +
-	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\"P\n" +
+	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12\x12\n" +
+	"\x04undo\x18\a \x01(\bR\x04undo\"P\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An import can be undone while the table holds just what was imported. Such a table has no garbage, and the undo
+// makes none, so it can never delete an object. Another table may then take the same paths.
+//
+// The undo is one entry in the ledger, whatever the number of paths: a mark that voids all of the table's other entries.
+// The table's own shard logs it with the drop, and LedgerShard only afterwards, so no path ever has two tables.
+
+// undoMark is the ledger's key for a table's mark. No path has a control character, so none is like it.
+func undoMark(table uint64) string { return "\x00undone " + strconv.FormatUint(table, 10) }
+
+func (l *ledger) undone(table uint64) bool {
+	e, ok := l.entries.Get(xxhash.Sum64String(undoMark(table)))
+	return ok && e.table == table
+}
+
+// judgeUndo returns a refusal, or the table as it is.
+func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
+	name := req.GetTable()
+	id := cmp.Or(req.GetId(), c.droppedIDs[name])
+	if c.ledger.undone(id) {
+		return &wire.Outcome{Table: &tampv1.Table{Id: id, Spec: &tampv1.TableSpec{Name: name}}}
+	}
+	t := c.byName[name]
+	if t == nil || t.table != req.GetId() {
+		return noTable(name)
+	}
+	var use string
+	switch {
+	case t.lastPosition != t.importedRuns:
+		use = "it has been written to"
+	case t.size.runs != t.importedRuns || t.garbage.last > 0 || len(t.kept) > 0:
+		use = "some of its files have been merged or removed"
+	case t.pins.Len() > 0:
+		use = "a reader has it pinned"
+	case t.deletingPaused:
+		use = `its deleting is paused, as it is for an export; if nothing needs that, first run "tamp resume --deleting" on it`
+	default:
+		return &wire.Outcome{Table: t.Info()}
+	}
+	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the import into table %q cannot be undone: %s", name, use)
+}
+
+// undoImport takes a table that judgeUndo has passed.
+func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
+	if id := table.GetId(); !c.ledger.undone(id) {
+		t := c.tables[id]
+		c.ledger.set(undoMark(id), ledgerEntry{table: id})
+		c.touch(t)
+		t.runs = newRunList() // So that the drop finds no file to make garbage of.
+		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
+	}
+	return &wire.Outcome{Table: table}
+}
