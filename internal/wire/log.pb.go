@@ -88,6 +88,7 @@ type Command struct {
 	//	*Command_BeginIngest
 	//	*Command_Pin
 	//	*Command_Decline
+	//	*Command_TakeBlock
 	//	*Command_Claim
 	//	*Command_Grant
 	//	*Command_Expire
@@ -206,6 +207,15 @@ func (x *Command) GetDecline() *v1.DeclineRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Decline); ok {
 			return x.Decline
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTakeBlock() *v1.TakeBlockRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_TakeBlock); ok {
+			return x.TakeBlock
 		}
 	}
 	return nil
@@ -420,6 +430,10 @@ type Command_Decline struct {
 	Decline *v1.DeclineRequest `protobuf:"bytes,7,opt,name=decline,proto3,oneof"`
 }
 
+type Command_TakeBlock struct {
+	TakeBlock *v1.TakeBlockRequest `protobuf:"bytes,15,opt,name=take_block,json=takeBlock,proto3,oneof"`
+}
+
 type Command_Claim struct {
 	// From a door. Never logged: the leader turns it into a grant.
 	Claim *Claim `protobuf:"bytes,8,opt,name=claim,proto3,oneof"`
@@ -520,6 +534,8 @@ func (*Command_BeginIngest) isCommand_Op() {}
 func (*Command_Pin) isCommand_Op() {}
 
 func (*Command_Decline) isCommand_Op() {}
+
+func (*Command_TakeBlock) isCommand_Op() {}
 
 func (*Command_Claim) isCommand_Op() {}
 
@@ -863,7 +879,7 @@ func (x *Grant) GetBuild() string {
 	return ""
 }
 
-// Closes a lease, unless its deadline has moved past the entry's time.
+// Closes a lease or a block, unless its deadline has moved past the entry's time.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
@@ -1220,7 +1236,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xfe\v\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xba\f\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1228,7 +1244,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
 	"\fbegin_ingest\x18\x05 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
 	"\x03pin\x18\x06 \x01(\v2\x13.tamp.v1.PinRequestH\x00R\x03pin\x123\n" +
-	"\adecline\x18\a \x01(\v2\x17.tamp.v1.DeclineRequestH\x00R\adecline\x12(\n" +
+	"\adecline\x18\a \x01(\v2\x17.tamp.v1.DeclineRequestH\x00R\adecline\x12:\n" +
+	"\n" +
+	"take_block\x18\x0f \x01(\v2\x19.tamp.v1.TakeBlockRequestH\x00R\ttakeBlock\x12(\n" +
 	"\x05claim\x18\b \x01(\v2\x10.tamp.wire.ClaimH\x00R\x05claim\x12(\n" +
 	"\x05grant\x18\t \x01(\v2\x10.tamp.wire.GrantH\x00R\x05grant\x12+\n" +
 	"\x06expire\x18\n" +
@@ -1335,22 +1353,23 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.BeginIngestRequest)(nil),      // 13: tamp.v1.BeginIngestRequest
 	(*v1.PinRequest)(nil),              // 14: tamp.v1.PinRequest
 	(*v1.DeclineRequest)(nil),          // 15: tamp.v1.DeclineRequest
-	(*BackupStep)(nil),                 // 16: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 17: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 18: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 19: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 20: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 21: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 22: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 23: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 24: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 25: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 26: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 27: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 28: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 29: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 30: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 31: tamp.v1.Settings
+	(*v1.TakeBlockRequest)(nil),        // 16: tamp.v1.TakeBlockRequest
+	(*BackupStep)(nil),                 // 17: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 18: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 19: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 20: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 21: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 22: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 23: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 24: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 25: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 26: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 27: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 28: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 29: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 30: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 31: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 32: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1360,35 +1379,36 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	13, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
 	14, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
 	15, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	3,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	4,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	5,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	6,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	7,  // 11: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	8,  // 12: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	16, // 13: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	17, // 14: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	18, // 15: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	19, // 16: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	20, // 17: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	21, // 18: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	22, // 19: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	23, // 20: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	24, // 21: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	10, // 22: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	25, // 23: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 24: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	26, // 25: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	27, // 26: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	28, // 27: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	29, // 28: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	30, // 29: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	31, // 30: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	16, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	7,  // 12: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	17, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	18, // 15: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	19, // 16: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	20, // 17: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	21, // 18: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	22, // 19: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	23, // 20: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	24, // 21: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	25, // 22: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	10, // 23: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	26, // 24: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 25: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	27, // 26: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	28, // 27: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	29, // 28: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	30, // 29: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	31, // 30: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	32, // 31: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1404,6 +1424,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_BeginIngest)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Decline)(nil),
+		(*Command_TakeBlock)(nil),
 		(*Command_Claim)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Expire)(nil),

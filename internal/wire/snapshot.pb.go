@@ -98,8 +98,11 @@ type CatalogHeader struct {
 	// The number of the last table made, and the highest id among the dropped tables that are forgotten.
 	LastTable      uint64 `protobuf:"varint,61,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
 	ForgottenTable uint64 `protobuf:"varint,62,opt,name=forgotten_table,json=forgottenTable,proto3" json:"forgotten_table,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By rising counter.
+	Blocks        []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Epoch         uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogHeader) Reset() {
@@ -261,6 +264,20 @@ func (x *CatalogHeader) GetLastTable() uint64 {
 func (x *CatalogHeader) GetForgottenTable() uint64 {
 	if x != nil {
 		return x.ForgottenTable
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetBlocks() []*SavedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1218,6 +1235,83 @@ func (x *SavedLease) GetRefused() []uint64 {
 	return nil
 }
 
+// Which of its tokens are unspent follows from the leases and the verdicts.
+type SavedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Tokens        uint32                 `protobuf:"varint,2,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	Owner         uint64                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	DurationMs    int64                  `protobuf:"varint,4,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	DeadlineMs    int64                  `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedBlock) Reset() {
+	*x = SavedBlock{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedBlock) ProtoMessage() {}
+
+func (x *SavedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
+func (*SavedBlock) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SavedBlock) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *SavedBlock) GetTokens() uint32 {
+	if x != nil {
+		return x.Tokens
+	}
+	return 0
+}
+
+func (x *SavedBlock) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *SavedBlock) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *SavedBlock) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
 type SavedVerdicts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1230,7 +1324,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1336,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1349,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1283,7 +1377,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa0\x05\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xe5\x05\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1305,7 +1399,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\x04R\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"last_table\x18= \x01(\x04R\tlastTable\x12'\n" +
-	"\x0fforgotten_table\x18> \x01(\x04R\x0eforgottenTable\"\xc5\x01\n" +
+	"\x0fforgotten_table\x18> \x01(\x04R\x0eforgottenTable\x12-\n" +
+	"\x06blocks\x18? \x03(\v2\x15.tamp.wire.SavedBlockR\x06blocks\x12\x14\n" +
+	"\x05epoch\x18@ \x01(\x04R\x05epoch\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
@@ -1396,7 +1492,16 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\asession\x18\n" +
 	" \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\v \x01(\x04R\x04call\x12\x18\n" +
-	"\arefused\x18\f \x03(\x06R\arefused\"Z\n" +
+	"\arefused\x18\f \x03(\x06R\arefused\"\x96\x01\n" +
+	"\n" +
+	"SavedBlock\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
+	"\x06tokens\x18\x02 \x01(\rR\x06tokens\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\x04R\x05owner\x12\x1f\n" +
+	"\vduration_ms\x18\x04 \x01(\x03R\n" +
+	"durationMs\x12\x1f\n" +
+	"\vdeadline_ms\x18\x05 \x01(\x03R\n" +
+	"deadlineMs\"Z\n" +
 	"\rSavedVerdicts\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12\x14\n" +
@@ -1419,7 +1524,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1433,37 +1538,39 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*Trouble)(nil),           // 9: tamp.wire.Trouble
 	(*Blame)(nil),             // 10: tamp.wire.Blame
 	(*SavedLease)(nil),        // 11: tamp.wire.SavedLease
-	(*SavedVerdicts)(nil),     // 12: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 13: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 14: tamp.v1.CredentialList
-	(*Backups)(nil),           // 15: tamp.wire.Backups
-	(*v1.TableSpec)(nil),      // 16: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 17: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 18: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 19: tamp.v1.ReleaseCause
+	(*SavedBlock)(nil),        // 12: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 13: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 14: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 15: tamp.v1.CredentialList
+	(*Backups)(nil),           // 16: tamp.wire.Backups
+	(*v1.TableSpec)(nil),      // 17: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 19: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 20: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	13, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	14, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	14, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	15, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	15, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	16, // 4: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	5,  // 5: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	7,  // 6: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	17, // 7: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	4,  // 8: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	18, // 9: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	6,  // 10: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	6,  // 11: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	9,  // 12: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	19, // 13: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	10, // 14: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 15: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	12, // 4: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	17, // 5: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	5,  // 6: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	7,  // 7: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	18, // 8: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	4,  // 9: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	19, // 10: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	6,  // 11: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	6,  // 12: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	9,  // 13: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	20, // 14: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	10, // 15: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 16: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1479,7 +1586,7 @@ func file_internal_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,8 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
 		c.closeLease(l, lateVerdict)
 	}
+	c.closeAllBlocks()
+	c.epoch++
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
 	for t := range c.TablesAfter(0) {
 		c.touch(t)

@@ -96,6 +96,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	c.touch(t)
 	t.revision++
+	if exported != t.exported || !proto.Equal(spec, t.spec) {
+		c.epoch++
+	}
 	c.noteOptions(t, spec.GetFormatOptions())
 	t.spec = spec
 	if !routine {

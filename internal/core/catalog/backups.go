@@ -183,10 +183,7 @@ func (b *backups) inForce() []*wire.BackupHold {
 // openHolds puts new holds into force and freezes the state, with nothing in between. So a hold keeps
 // exactly what its backup names, and every replica, and so any later leader, has the same state to save.
 func (c *Catalog) openHolds() {
-	var open []uint64
-	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
-		open = append(open, l.counter)
-	}
+	open := c.openCounters()
 	b := &c.backups
 	opened := b.Holds[len(b.inForce()):]
 	for _, h := range opened {

@@ -51,10 +51,12 @@ type Catalog struct {
 	totals                          *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable uint64
+	epoch          uint64 // See Epoch.
 
 	tables   map[uint64]*Table // Dropped ones too.
 	byName   map[string]*Table
 	leases   leaseSet
+	blocks   blockSet
 	waiting  map[uint64]*Job
 	verdicts verdictMemory
 	builds   buildList
@@ -64,11 +66,11 @@ type Catalog struct {
 	// The rest is derived.
 	gauges         gauges
 	tablesInOrder  btree.Map[uint64, *Table]
-	spent          *btree.BTreeG[timedTable] // Dropped tables with nothing left, by when they are forgotten.
-	formats        map[string]int            // How many tables have each.
-	droppedIDs     map[string]uint64         // The last dropped table of each name.
-	dueGarbage     *btree.BTreeG[timedTable]
-	blockedGarbage *btree.BTreeG[timedTable] // Taken out of dueGarbage until a pause or a pin ends.
+	spent          *btree.BTreeG[timed] // Dropped tables with nothing left, by when they are forgotten.
+	formats        map[string]int       // How many tables have each.
+	droppedIDs     map[string]uint64    // The last dropped table of each name.
+	dueGarbage     *btree.BTreeG[timed]
+	blockedGarbage *btree.BTreeG[timed]      // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Map[uint64, *Table] // Tables with held garbage.
 	shelving       btree.Map[uint64, *Table] // Tables with unneeded objects.
 	retaining      btree.Map[uint64, *Table] // Tables with a retention.
@@ -86,6 +88,7 @@ type Catalog struct {
 	runs, newRuns  []Run       // Scratch.
 	buf            []byte      // Scratch.
 	leavingRuns    leavingRuns // Scratch.
+	spending       lease       // Scratch.
 }
 
 type gauges struct {
@@ -105,11 +108,12 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		droppedIDs:     map[string]uint64{},
 		formats:        map[string]int{},
 		leases:         newLeaseSet(),
+		blocks:         newBlockSet(),
 		waiting:        map[uint64]*Job{},
 		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
-		dueGarbage:     btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
-		blockedGarbage: btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
-		spent:          btree.NewBTreeGOptions(timedTable.less, btree.Options{NoLocks: true}),
+		dueGarbage:     newTimedSet(),
+		blockedGarbage: newTimedSet(),
+		spent:          newTimedSet(),
 		observer:       nobody{},
 		backups:        backups{Backups: &wire.Backups{}},
 	}
@@ -127,7 +131,7 @@ func ShardOf(table string, shards uint32) uint32 {
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.entries++
 	c.timeMs = max(c.timeMs, e.GetTimeMs())
-	c.verdicts.forget(c.timeMs - int64(c.settings.GetVerdictMemoryMs()))
+	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
@@ -159,6 +163,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.release(cmd.GetOwner(), op.Release)
 	case *wire.Command_BeginIngest:
 		return c.leaseTable(cmd.GetOwner(), op.BeginIngest.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+	case *wire.Command_TakeBlock:
+		return c.takeBlock(cmd.GetOwner(), op.TakeBlock)
 	case *wire.Command_Pin:
 		return c.leaseTable(cmd.GetOwner(), op.Pin.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
 	case *wire.Command_Decline:
@@ -212,7 +218,7 @@ func (c *Catalog) TimeMs() int64 { return c.timeMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
 func (c *Catalog) HasDeadline() bool {
-	return c.OpenLeases() > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
+	return c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
 }
 
 // Incarnation returns the current incarnation.

@@ -61,6 +61,7 @@ func (c *Catalog) setCluster(version uint64, settings *tampv1.Settings) {
 		c.storeMoved()
 	}
 	c.clusterVersion, c.settings = version, settings
+	c.epoch++
 }
 
 // NeedsCopy reports whether a record would change this shard's. Shard 0 takes only a newer one, which it lost

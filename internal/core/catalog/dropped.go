@@ -54,6 +54,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.raiseVersion(t)
 	t.history.wake()
 	t.dropped = true
+	c.epoch++
 	t.runs, t.producers = newRunList(), newProducers()
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())
@@ -76,7 +77,7 @@ func (c *Catalog) noteIfSpent(t *Table) {
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
 		t.forgetMs = c.timeMs + int64(c.settings.GetVerdictMemoryMs())
-		c.spent.Set(timedTable{t.forgetMs, t.table})
+		c.spent.Set(timed{t.forgetMs, t.table})
 	}
 }
 
@@ -87,7 +88,7 @@ func (c *Catalog) forgetSpentTables() {
 			return
 		}
 		c.spent.Delete(next)
-		t := c.tables[next.table]
+		t := c.tables[next.id]
 		delete(c.tables, t.table)
 		c.tablesInOrder.Delete(t.table)
 		c.images.Delete(t.table)

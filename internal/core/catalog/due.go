@@ -40,12 +40,12 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
 func (c *Catalog) DueGarbage(limit int) []*Garbage {
 	var due []*Garbage
-	var blocked []timedTable
-	c.dueGarbage.Scan(func(head timedTable) bool {
+	var blocked []timed
+	c.dueGarbage.Scan(func(head timed) bool {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
-		if t := c.tables[head.table]; t.garbageBlocked() {
+		if t := c.tables[head.id]; t.garbageBlocked() {
 			blocked = append(blocked, head)
 		} else {
 			due = append(due, c.garbageOf(t))
@@ -79,7 +79,7 @@ func (c *Catalog) unblockGarbage(t *Table) {
 
 // garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
 func (c *Catalog) garbageOverdueMs() (overdue uint64) {
-	for _, heads := range []*btree.BTreeG[timedTable]{c.dueGarbage, c.blockedGarbage} {
+	for _, heads := range []*btree.BTreeG[timed]{c.dueGarbage, c.blockedGarbage} {
 		if oldest, ok := heads.Min(); ok && oldest.timeMs <= c.dueBeforeMs() {
 			overdue = max(overdue, 1, uint64(c.dueBeforeMs()-oldest.timeMs))
 		}

@@ -8,21 +8,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A timedTable orders tables by a time, such as that of their oldest garbage.
-type timedTable struct {
-	timeMs int64
-	table  uint64
-}
-
-func (a timedTable) less(b timedTable) bool {
-	return a.timeMs < b.timeMs || (a.timeMs == b.timeMs && a.table < b.table)
-}
-
-func (t *tableState) garbageHead() (timedTable, bool) {
+func (t *tableState) garbageHead() (timed, bool) {
 	for _, body := range t.garbage.records {
-		return timedTable{parseGarbage(body).removedMs, t.table}, true
+		return timed{parseGarbage(body).removedMs, t.table}, true
 	}
-	return timedTable{}, false
+	return timed{}, false
 }
 
 // indexGarbage enters a table in the catalog's indexes of garbage.

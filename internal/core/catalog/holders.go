@@ -39,6 +39,7 @@ func (c *Catalog) ClientLeases(table, owner uint64) (all, ofTable, ofOwner int) 
 
 // storeMoved ends every attempt and ingest. Their holders upload to the old store, where nobody would find the files.
 func (c *Catalog) storeMoved() {
+	c.closeAllBlocks()
 	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
 		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 	}

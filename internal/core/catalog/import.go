@@ -171,6 +171,9 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	}
 	raised := t.raiseSequences(req.GetSequences())
 	t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised)
+	if t.importing {
+		c.epoch++
+	}
 	t.importedRuns += uint64(len(fresh))
 	c.addRuns(t, packRuns(fresh, 0), imported)
 	outcome.Table = t.Info()

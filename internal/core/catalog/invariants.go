@@ -34,7 +34,7 @@ func (c *Catalog) Check() error {
 			return fmt.Errorf("lease %d is both open and closed", l.counter)
 		}
 	}
-	return nil
+	return c.checkBlocks()
 }
 
 func (c *Catalog) checkTable(t *Table) error {

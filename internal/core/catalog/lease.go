@@ -23,6 +23,7 @@ type lease struct {
 	progressMs int64 // When progress last moved.
 	job        *Job
 	claim      ClaimID
+	block      *block // Set for an unspent token, whose lease is in no index.
 	heapIndex  int
 	refused    []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
 }
@@ -42,19 +43,25 @@ func newLeaseSet() leaseSet {
 // OpenLeases returns the number of open leases.
 func (c *Catalog) OpenLeases() int { return len(c.leases.byDeadline) }
 
-// Overdue returns the counters of the leases whose deadline is at or before a time, rising.
+// Overdue returns the counters of the leases and blocks whose deadline is at or before a time, rising.
 func (c *Catalog) Overdue(timeMs int64) []uint64 {
 	counters := c.leases.byDeadline.appendOverdue(nil, 0, timeMs)
+	c.blocks.byDeadline.Scan(func(b timed) bool {
+		if b.timeMs <= timeMs {
+			counters = append(counters, b.id)
+		}
+		return b.timeMs <= timeMs
+	})
 	slices.Sort(counters)
 	return counters
 }
 
-// TableOfToken returns the id of the table of an open lease, or 0, and whether the lease is an attempt.
+// TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
 func (c *Catalog) TableOfToken(token *tampv1.Token) (table uint64, attempt bool) {
 	if l := c.leases.byCounter[token.GetCounter()]; l != nil {
 		return l.table.table, l.job != nil
 	}
-	return 0, false
+	return token.GetTableId(), false
 }
 
 // Granted returns the open lease that a claim already has, or nil.
@@ -71,12 +78,12 @@ func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 
 // Committed returns the outcome of a result whose token has committed, which no later entry changes. Otherwise it returns nil.
 func (c *Catalog) Committed(result *wire.Result) *wire.Outcome {
-	if token := result.GetToken(); token != nil && c.leases.byCounter[token.GetCounter()] == nil {
-		if _, earlier, _ := c.findLease(0, token); earlier.end() == endCommitted {
-			return c.commit(0, result)
-		}
+	token := result.GetToken()
+	if token == nil || token.GetIncarnation() != c.Incarnation() || token.GetShard() != c.shard ||
+		c.verdicts.lookUp(token.GetCounter()).end() != endCommitted {
+		return nil
 	}
-	return nil
+	return c.commit(0, result)
 }
 
 func (c *Catalog) openLease(l *lease) *wire.Outcome {
@@ -105,6 +112,14 @@ func (c *Catalog) addLease(l *lease) {
 }
 
 func (c *Catalog) closeLease(l *lease, v verdict) {
+	if v.end() != endCommitted && l.kind != wire.LeaseKind_LEASE_KIND_PIN {
+		c.suspects.Insert(l.table.table)
+	}
+	c.verdicts.record(l.counter, v, c.timeMs)
+	if l.block != nil {
+		c.spend(l.block)
+		return
+	}
 	delete(c.leases.byCounter, l.counter)
 	c.leases.holders.add(l, -1)
 	heap.Remove(&c.leases.byDeadline, l.heapIndex)
@@ -116,10 +131,7 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 		l.table.pins.Delete(l.counter)
 		c.unblockGarbage(l.table)
 		c.noteIfSpent(l.table)
-	} else if v.end() != endCommitted {
-		c.suspects.Insert(l.table.table)
 	}
-	c.verdicts.record(l.counter, v, c.timeMs)
 }
 
 // abandon closes a lease that did not commit. Its job, if it has one, waits for a new attempt.
@@ -142,6 +154,9 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
 	m.lease.Store = c.settings.GetStore()
 	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, l.table.table
+	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
+		m.lease.Revision = l.table.revision
+	}
 	if j := l.job; j != nil {
 		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = j.ID, j.attempts, j.mayDropTombstones
 		m.lease.Job, m.lease.Table, m.outcome.PackedInputs = &m.job, j.spec(), j.inputs
@@ -162,6 +177,10 @@ func (c *Catalog) findLease(owner uint64, token *tampv1.Token) (*lease, verdict,
 	l := c.leases.byCounter[counter]
 	if l == nil {
 		v := c.verdicts.lookUp(counter)
+		if b := c.blocks.find(counter); b != nil && v.end() == endUnknown {
+			l, answer := c.leaseOfUnspent(b, owner, token)
+			return l, v, answer
+		}
 		return nil, v, v.outcome()
 	}
 	if l.owner != owner {
@@ -191,6 +210,7 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 	if l == nil {
 		return answer
 	}
+	l = c.keepOpen(l)
 	limitMs, reason := c.settings.GetNoProgressMs(), "it made no progress within the limit"
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		limitMs, reason = c.settings.GetMaxPinMs(), "the pin reached its maximum age"
@@ -207,6 +227,9 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 }
 
 func (c *Catalog) release(owner uint64, req *tampv1.ReleaseRequest) *wire.Outcome {
+	if answer, isBlock := c.releaseBlock(owner, req.GetToken()); isBlock {
+		return answer
+	}
 	l, _, answer := c.findLease(owner, req.GetToken())
 	if l == nil {
 		return answer
@@ -228,6 +251,8 @@ func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
 	if l := c.leases.byCounter[req.GetCounter()]; l != nil && l.deadlineMs <= c.timeMs {
 		c.totals.ExpiredLeases++
 		c.abandon(l, failure("its lease expired"))
+	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {
+		c.closeBlock(b)
 	}
 	return &wire.Outcome{}
 }

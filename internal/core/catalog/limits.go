@@ -61,6 +61,8 @@ func Check(cmd *wire.Command) error {
 		return checkRelease(op.Release)
 	case *wire.Command_BeginIngest:
 		return CheckTableName(op.BeginIngest.GetTable())
+	case *wire.Command_TakeBlock:
+		return checkTakeBlock(op.TakeBlock)
 	case *wire.Command_Pin:
 		return CheckTableName(op.Pin.GetTable())
 	case *wire.Command_Decline:

@@ -33,7 +33,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
 	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), h.GetForgottenTable()
-	c.credentials = h.GetCredentials()
+	c.credentials, c.epoch = h.GetCredentials(), h.GetEpoch()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
@@ -45,6 +45,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.repeat(h.GetLeases(), c.loadLease)
 	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
 	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
+	r.fail(c.loadBlocks(h.GetBlocks()))
 	if r.err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
 	}
@@ -75,7 +76,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
 	if t.forgetMs = h.GetForgetMs(); t.forgetMs != 0 {
-		c.spent.Set(timedTable{t.forgetMs, t.table})
+		c.spent.Set(timed{t.forgetMs, t.table})
 	}
 	c.setRetention(t, h.GetRetention())
 	if t.dropped {

@@ -24,6 +24,7 @@ func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0,
 			fmt.Sprintf("the lease ended after %d invalid results, and this is another: %s", maxRefusedResults, answer.GetVerdict().GetReason()))
 	}
+	l = c.keepOpen(l)
 	l.refused = append(l.refused, identityOf(req))
 	return answer
 }

@@ -17,7 +17,8 @@ import (
 )
 
 // TestScripts runs testdata/*.txt; -rewrite regenerates their answers. Each line of an apply is one
-// command of one entry, in protobuf's text form, where #N is token N and file(N, name, rows, min, max)
+// command of one entry, in protobuf's text form, where #N is token N, #N@R is one from a block, used for
+// the first table at revision R, and file(N, name, rows, min, max)
 // is a file under its prefix; old(name) is one to import. After each entry the catalog is replaced by its own snapshot.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -98,11 +99,13 @@ func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {
 
 var (
 	tokenMacro = regexp.MustCompile(`#(\d+)`)
+	blockMacro = regexp.MustCompile(`#(\d+)@(\d+)`)
 	oldMacro   = regexp.MustCompile(`old\((\w+)\)`)
 	fileMacro  = regexp.MustCompile(`file\((\d+), (\S+), (\d+), (\w+), (\w+)([^)]*)\)`)
 )
 
 func parse(t *testing.T, text string, into proto.Message) {
+	text = blockMacro.ReplaceAllString(text, `token {incarnation: 1 counter: $1 table_id: 64 revision: $2}`)
 	text = tokenMacro.ReplaceAllString(text, `token {incarnation: 1 counter: $1}`)
 	text = oldMacro.ReplaceAllString(text, `files {path: "old/$1" bytes: 100 rows: 1 min_key: "a" max_key: "z"}`)
 	text = fileMacro.ReplaceAllString(text, `files {path: "tamp/00000001/64/$1-$2" bytes: 100 rows: $3 min_key: "$4" max_key: "$5" $6}`)
@@ -121,6 +124,8 @@ func describe(o *wire.Outcome) string {
 	case lease.GetJob() != nil:
 		return fmt.Sprintf("token %d: job %d attempt %d, %d inputs, may drop tombstones: %v", lease.GetToken().GetCounter(),
 			lease.GetJob().GetId(), lease.GetJob().GetAttempt(), len(Unpack(o.GetPackedInputs(), "", 0)), lease.GetJob().GetMayDropTombstones())
+	case lease.GetBlockTokens() > 0:
+		return fmt.Sprintf("block %d of %d tokens", lease.GetToken().GetCounter(), lease.GetBlockTokens())
 	case lease != nil:
 		return fmt.Sprintf("token %d", lease.GetToken().GetCounter())
 	case o.GetCluster() != nil:

@@ -8,18 +8,15 @@ type Sweep struct {
 	root        string
 	incarnation uint32
 	lastCounter uint64
-	open        map[uint64]bool
+	open        []uint64 // Rising.
 	images      map[uint64]*Image
 }
 
-// Sweep prepares to judge objects of some tables. It costs a visit to every open lease.
+// Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []uint64) *Sweep {
 	s := &Sweep{
 		root: c.settings.GetRoot(), incarnation: c.Incarnation(), lastCounter: c.lastCounter,
-		open: make(map[uint64]bool, c.OpenLeases()), images: map[uint64]*Image{},
-	}
-	for _, l := range c.leases.byDeadline {
-		s.open[l.counter] = true
+		open: c.openCounters(), images: map[uint64]*Image{},
 	}
 	for _, id := range tables {
 		if image := c.imageOf(id); image != nil && !image.deletingPaused {
@@ -46,7 +43,8 @@ func (s *Sweep) Closed(path string) bool {
 func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
 	n, ok := ParsePath(s.root, path)
 	issued := ok && n.Incarnation == s.incarnation && n.Counter > 0 && n.Counter <= s.lastCounter
-	return n, issued && s.images[n.Table] != nil && !s.open[n.Counter]
+	_, open := slices.BinarySearch(s.open, n.Counter)
+	return n, issued && s.images[n.Table] != nil && !open
 }
 
 // Orphans returns the paths that nothing can ever need: their token was issued and is closed, and

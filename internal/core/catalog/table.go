@@ -210,3 +210,6 @@ func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 	c.runs, c.newRuns = old, runs
 	c.observer.Freed(t, runs)
 }
+
+// Revision returns the number that rises each time the table is altered.
+func (t *tableState) Revision() uint64 { return t.revision }

@@ -97,6 +97,10 @@ func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 	p.closedMs = timeMs
 	if p.closed++; p.closed == verdictsPerPage {
 		m.full = append(m.full, number)
+		// Pages that fill at one time go by number, as they do when a snapshot is loaded.
+		for i := len(m.full) - 1; i > 0 && m.full[i-1] > number && m.pages[m.full[i-1]].closedMs == timeMs; i-- {
+			m.full[i-1], m.full[i] = number, m.full[i-1]
+		}
 	}
 }
 
@@ -120,8 +124,10 @@ func (m *verdictMemory) writable(number uint64) *verdictPage {
 	return p
 }
 
-func (m *verdictMemory) forget(closedBeforeMs int64) {
-	for len(m.full) > 0 && m.pages[m.full[0]].closedMs < closedBeforeMs {
+// forget drops the pages that were full before a time, but stops at one that has counters from keepFrom on.
+func (m *verdictMemory) forget(closedBeforeMs int64, keepFrom uint64) {
+	firstKept, _ := verdictSlot(keepFrom)
+	for len(m.full) > 0 && m.pages[m.full[0]].closedMs < closedBeforeMs && m.full[0] < firstKept {
 		delete(m.pages, m.full[0])
 		m.full = m.full[1:]
 	}

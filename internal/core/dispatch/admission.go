@@ -18,6 +18,9 @@ const (
 	maxOpenLeases       = 500_000
 	// Ingests and pins leave the rest to jobs, so no client can stop merging.
 	maxClientLeases = 400_000
+	// Tokens of blocks can become leases without admission, so they are bounded too. A writer that gets no block
+	// goes through BeginIngest.
+	maxUnspentTokens = 200_000
 	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
 	maxGarbageFiles = 250_000_000
 
@@ -67,12 +70,25 @@ func (d *Dispatcher) overShare(table string, owner uint64) string {
 	return ""
 }
 
+// tooManyUnspent says why a credential may have no block of this many tokens, or "".
+func (d *Dispatcher) tooManyUnspent(count uint32, owner uint64) string {
+	unspent, ofOwner := d.catalog.UnspentTokens(owner)
+	leases, _, leasesOfOwner := d.catalog.ClientLeases(0, owner)
+	free := min(maxUnspentTokens, maxClientLeases/2-leases) - unspent - int(count)
+	if free < 0 || (owner != 0 && ofOwner+leasesOfOwner > free) {
+		return fmt.Sprintf("%d tokens of blocks are unspent and %d ingests and pins are open, which leaves no room for a block", unspent, leases)
+	}
+	return ""
+}
+
 // Admit returns the refusal of a command that asks for a lease that it cannot have now, or nil.
 func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	var reason string
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Pin:
 		reason = cmp.Or(d.busy(backlog >= maxEntriesForGrant), d.overShare(op.Pin.GetTable(), cmd.GetOwner()))
+	case *wire.Command_TakeBlock:
+		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()))
 	case *wire.Command_BeginIngest:
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.overShare(op.BeginIngest.GetTable(), cmd.GetOwner()))
 		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil && pressed(t) {
@@ -87,3 +103,6 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	refusal.Refusal.RetryAfterMs = retryAfterMs
 	return refusal
 }
+
+// HoldsBack reports whether a table's own backlog keeps it from new ingests.
+func (d *Dispatcher) HoldsBack(t *catalog.Table) bool { return pressed(t) }

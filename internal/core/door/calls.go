@@ -34,6 +34,8 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 		cmd.Op = &wire.Command_Release{Release: req.Release}
 	case *tampv1.Call_BeginIngest:
 		cmd.Op = &wire.Command_BeginIngest{BeginIngest: req.BeginIngest}
+	case *tampv1.Call_TakeBlock:
+		cmd.Op = &wire.Command_TakeBlock{TakeBlock: req.TakeBlock}
 	case *tampv1.Call_Pin:
 		cmd.Op = &wire.Command_Pin{Pin: req.Pin}
 	case *tampv1.Call_Decline:
@@ -60,6 +62,9 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 		// Any shard can say of a token that is not its own that it was never issued.
 		return token.GetShard() % shards
 	}
+	if req := cmd.GetTakeBlock(); req != nil {
+		return req.GetShard() % shards
+	}
 	if name := cmd.TableName(); name != "" {
 		return catalog.ShardOf(name, shards)
 	}
@@ -70,7 +75,7 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 // A job's inputs are in it as bytes, which last until the encoder's next use, so the answer is fit only to be marshalled.
 func AnswerOf(outcome *wire.Outcome, inputs *catalog.InputEncoder) *tampv1.Answer {
 	lease := outcome.GetLease()
-	if lease != nil {
+	if lease != nil && lease.GetBlockTokens() == 0 {
 		lease.TableId = outcome.GetTableId()
 		lease.Prefix = catalog.Prefix(outcome.GetRoot(), outcome.GetTableId(), lease.GetToken())
 		if job := lease.GetJob(); job != nil {

@@ -225,10 +225,10 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 	}
 	queued := map[uint64]bool{}
 	for r := range l.queue.All {
-		queued[r.command.Token().GetCounter()] = true
+		queued[l.catalog.KeptOpenBy(r.command.Token().GetCounter())] = true
 	}
 	for _, r := range l.renewals {
-		queued[r.command.Token().GetCounter()] = true
+		queued[l.catalog.KeptOpenBy(r.command.Token().GetCounter())] = true
 	}
 	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
 	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {
@@ -249,6 +249,7 @@ func (l *leader) applyNext() {
 	}
 	l.appliedCommands += uint64(len(p.requests))
 	for i, outcome := range l.catalog.Apply(p.entry) {
+		l.adviseWriter(p.requests[i].command, outcome)
 		l.answer(p.requests[i], outcome)
 	}
 	l.settle(p)

@@ -92,7 +92,7 @@ func ruleOfCall(call *tampv1.Call) rule {
 		return mayPoll
 	case *tampv1.Call_Renew, *tampv1.Call_Release:
 		return mayHold
-	case *tampv1.Call_BeginIngest:
+	case *tampv1.Call_BeginIngest, *tampv1.Call_TakeBlock:
 		return mayIngest
 	case *tampv1.Call_Pin:
 		return mayPin

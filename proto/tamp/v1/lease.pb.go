@@ -229,10 +229,14 @@ func (RefusalCode) EnumDescriptor() ([]byte, []int) {
 
 // Names one lease, for ever.
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Shard       uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Counter     uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Only in a token from a block, where its holder sets them: the table that it is used for, and the revision at
+	// which the holder read that table's spec. Both come from an earlier ingest's lease, of the same incarnation.
+	TableId       uint64 `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +292,20 @@ func (x *Token) GetCounter() uint64 {
 	return 0
 }
 
+func (x *Token) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Token) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // A renewable right: an attempt at a job, an ingest or a pin.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -301,6 +319,10 @@ type Lease struct {
 	Job *Job `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
 	// A pin holds only the table with this id, not a later one of the same name.
 	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// For an ingest: the table's revision.
+	Revision uint64 `protobuf:"varint,60,opt,name=revision,proto3" json:"revision,omitempty"`
+	// For a block: how many tokens follow its own.
+	BlockTokens uint32 `protobuf:"varint,61,opt,name=block_tokens,json=blockTokens,proto3" json:"block_tokens,omitempty"`
 	// Where the lease's files are read and written. If the store moves, open attempts and ingests are late.
 	Store         *Store `protobuf:"bytes,90,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -375,6 +397,20 @@ func (x *Lease) GetJob() *Job {
 func (x *Lease) GetTableId() uint64 {
 	if x != nil {
 		return x.TableId
+	}
+	return 0
+}
+
+func (x *Lease) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Lease) GetBlockTokens() uint32 {
+	if x != nil {
+		return x.BlockTokens
 	}
 	return 0
 }
@@ -513,6 +549,65 @@ func (x *BeginIngestRequest) GetTable() string {
 	return ""
 }
 
+// Asks for a block of tokens, each of which begins one ingest in any table of the shard with no further call.
+// The answer's token names the block, and the tokens to use have the next block_tokens counters.
+//
+// A block cannot be renewed. It lasts four times its duration_ms, so begin an ingest only within three times that
+// of sending this request. Renewing one of its tokens makes that an ordinary lease, which outlives the block.
+// Releasing the block's own token closes those that were neither committed nor renewed.
+type TakeBlockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// From 1 to 8,192.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBlockRequest) Reset() {
+	*x = TakeBlockRequest{}
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBlockRequest) ProtoMessage() {}
+
+func (x *TakeBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBlockRequest.ProtoReflect.Descriptor instead.
+func (*TakeBlockRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TakeBlockRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TakeBlockRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // A pin keeps every file of the listings that are asked for after its grant.
 type PinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +618,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +630,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +643,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PinRequest) GetTable() string {
@@ -577,7 +672,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +684,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +697,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PollRequest) GetFormats() []string {
@@ -660,7 +755,7 @@ type DeclineRequest struct {
 
 func (x *DeclineRequest) Reset() {
 	*x = DeclineRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +767,7 @@ func (x *DeclineRequest) String() string {
 func (*DeclineRequest) ProtoMessage() {}
 
 func (x *DeclineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +780,7 @@ func (x *DeclineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclineRequest.ProtoReflect.Descriptor instead.
 func (*DeclineRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeclineRequest) GetSession() uint64 {
@@ -713,7 +808,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +820,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +833,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewRequest) GetToken() *Token {
@@ -771,7 +866,7 @@ type Drops struct {
 
 func (x *Drops) Reset() {
 	*x = Drops{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +878,7 @@ func (x *Drops) String() string {
 func (*Drops) ProtoMessage() {}
 
 func (x *Drops) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +891,7 @@ func (x *Drops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drops.ProtoReflect.Descriptor instead.
 func (*Drops) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Drops) GetOverwritten() uint64 {
@@ -846,7 +941,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +953,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +966,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetToken() *Token {
@@ -928,7 +1023,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1035,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1048,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseRequest) GetToken() *Token {
@@ -988,15 +1083,18 @@ type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  VerdictKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.v1.VerdictKind" json:"kind,omitempty"`
 	// The first version of the table that includes a committed result.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// For a commit with a token from a block: the table has been altered since the token's revision, or its writers
+	// are held back. Begin its next ingest with BeginIngest.
+	AskAgain      bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1106,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1119,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetKind() VerdictKind {
@@ -1045,6 +1143,13 @@ func (x *Verdict) GetReason() string {
 	return ""
 }
 
+func (x *Verdict) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
 // A call that was not carried out. It says nothing about any lease.
 type Refusal struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1061,7 +1166,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1178,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1191,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -1128,11 +1233,13 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"Y\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf1\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x19\n" +
+	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xb0\x02\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1140,7 +1247,9 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12(\n" +
 	"\x05table\x18\x04 \x01(\v2\x12.tamp.v1.TableSpecR\x05table\x12\x1e\n" +
 	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x04R\atableId\x12$\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1a\n" +
+	"\brevision\x18< \x01(\x04R\brevision\x12!\n" +
+	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xa0\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1149,7 +1258,10 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
 	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\"*\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\"\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\">\n" +
+	"\x10TakeBlockRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\"\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\xa7\x01\n" +
@@ -1184,11 +1296,12 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12+\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x19\n" +
-	"\bbad_path\x18\x04 \x01(\tR\abadPath\"e\n" +
+	"\bbad_path\x18\x04 \x01(\tR\abadPath\"\x82\x01\n" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xae\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
+	"\task_again\x18\x04 \x01(\bR\baskAgain\"\xae\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -1236,7 +1349,7 @@ func file_proto_tamp_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proto_tamp_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_proto_tamp_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(ReleaseCause)(0),          // 0: tamp.v1.ReleaseCause
 	(VerdictKind)(0),           // 1: tamp.v1.VerdictKind
@@ -1245,29 +1358,30 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*Lease)(nil),              // 4: tamp.v1.Lease
 	(*Job)(nil),                // 5: tamp.v1.Job
 	(*BeginIngestRequest)(nil), // 6: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),         // 7: tamp.v1.PinRequest
-	(*PollRequest)(nil),        // 8: tamp.v1.PollRequest
-	(*DeclineRequest)(nil),     // 9: tamp.v1.DeclineRequest
-	(*RenewRequest)(nil),       // 10: tamp.v1.RenewRequest
-	(*Drops)(nil),              // 11: tamp.v1.Drops
-	(*CommitRequest)(nil),      // 12: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),     // 13: tamp.v1.ReleaseRequest
-	(*Verdict)(nil),            // 14: tamp.v1.Verdict
-	(*Refusal)(nil),            // 15: tamp.v1.Refusal
-	(*TableSpec)(nil),          // 16: tamp.v1.TableSpec
-	(*Store)(nil),              // 17: tamp.v1.Store
-	(*Run)(nil),                // 18: tamp.v1.Run
+	(*TakeBlockRequest)(nil),   // 7: tamp.v1.TakeBlockRequest
+	(*PinRequest)(nil),         // 8: tamp.v1.PinRequest
+	(*PollRequest)(nil),        // 9: tamp.v1.PollRequest
+	(*DeclineRequest)(nil),     // 10: tamp.v1.DeclineRequest
+	(*RenewRequest)(nil),       // 11: tamp.v1.RenewRequest
+	(*Drops)(nil),              // 12: tamp.v1.Drops
+	(*CommitRequest)(nil),      // 13: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),     // 14: tamp.v1.ReleaseRequest
+	(*Verdict)(nil),            // 15: tamp.v1.Verdict
+	(*Refusal)(nil),            // 16: tamp.v1.Refusal
+	(*TableSpec)(nil),          // 17: tamp.v1.TableSpec
+	(*Store)(nil),              // 18: tamp.v1.Store
+	(*Run)(nil),                // 19: tamp.v1.Run
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
-	16, // 1: tamp.v1.Lease.table:type_name -> tamp.v1.TableSpec
+	17, // 1: tamp.v1.Lease.table:type_name -> tamp.v1.TableSpec
 	5,  // 2: tamp.v1.Lease.job:type_name -> tamp.v1.Job
-	17, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
-	18, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
+	18, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
+	19, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
 	3,  // 5: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
 	3,  // 6: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
-	18, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
-	11, // 8: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
+	19, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
+	12, // 8: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
 	3,  // 9: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
 	0,  // 10: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
 	1,  // 11: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
@@ -1292,7 +1406,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_lease_proto_rawDesc), len(file_proto_tamp_v1_lease_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -196,6 +196,7 @@ type Call struct {
 	//	*Call_Commit
 	//	*Call_Release
 	//	*Call_Decline
+	//	*Call_TakeBlock
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +309,15 @@ func (x *Call) GetDecline() *DeclineRequest {
 	return nil
 }
 
+func (x *Call) GetTakeBlock() *TakeBlockRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_TakeBlock); ok {
+			return x.TakeBlock
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -340,6 +350,10 @@ type Call_Decline struct {
 	Decline *DeclineRequest `protobuf:"bytes,8,opt,name=decline,proto3,oneof"`
 }
 
+type Call_TakeBlock struct {
+	TakeBlock *TakeBlockRequest `protobuf:"bytes,9,opt,name=take_block,json=takeBlock,proto3,oneof"`
+}
+
 func (*Call_BeginIngest) isCall_Request() {}
 
 func (*Call_Pin) isCall_Request() {}
@@ -353,6 +367,8 @@ func (*Call_Commit) isCall_Request() {}
 func (*Call_Release) isCall_Request() {}
 
 func (*Call_Decline) isCall_Request() {}
+
+func (*Call_TakeBlock) isCall_Request() {}
 
 // At most one of lease, verdict and refusal is set. A decline's answer has none.
 type Answer struct {
@@ -1965,7 +1981,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"Z\n" +
 	"\x0fSessionResponse\x12)\n" +
 	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x01(\bR\telsewhere\"\x83\x03\n" +
+	"\telsewhere\x18\x02 \x01(\bR\telsewhere\"\xbf\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12@\n" +
 	"\fbegin_ingest\x18\x02 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
@@ -1974,7 +1990,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05renew\x18\x05 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x120\n" +
 	"\x06commit\x18\x06 \x01(\v2\x16.tamp.v1.CommitRequestH\x00R\x06commit\x123\n" +
 	"\arelease\x18\a \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x123\n" +
-	"\adecline\x18\b \x01(\v2\x17.tamp.v1.DeclineRequestH\x00R\adeclineB\t\n" +
+	"\adecline\x18\b \x01(\v2\x17.tamp.v1.DeclineRequestH\x00R\adecline\x12:\n" +
+	"\n" +
+	"take_block\x18\t \x01(\v2\x19.tamp.v1.TakeBlockRequestH\x00R\ttakeBlockB\t\n" +
 	"\arequest\"\x96\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
@@ -2190,34 +2208,35 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CommitRequest)(nil),           // 33: tamp.v1.CommitRequest
 	(*ReleaseRequest)(nil),          // 34: tamp.v1.ReleaseRequest
 	(*DeclineRequest)(nil),          // 35: tamp.v1.DeclineRequest
-	(*Lease)(nil),                   // 36: tamp.v1.Lease
-	(*Verdict)(nil),                 // 37: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 38: tamp.v1.Refusal
-	(*Table)(nil),                   // 39: tamp.v1.Table
-	(*Run)(nil),                     // 40: tamp.v1.Run
-	(*Sequence)(nil),                // 41: tamp.v1.Sequence
-	(*Sketch)(nil),                  // 42: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 43: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 44: tamp.v1.Policy
-	(*Retention)(nil),               // 45: tamp.v1.Retention
-	(*Cells)(nil),                   // 46: tamp.v1.Cells
-	(*Job)(nil),                     // 47: tamp.v1.Job
-	(*Genesis)(nil),                 // 48: tamp.v1.Genesis
-	(*Settings)(nil),                // 49: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 50: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 51: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 52: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 53: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 54: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 55: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 56: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 57: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 58: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 59: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 60: tamp.v1.Credential
-	(*CredentialList)(nil),          // 61: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 62: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 63: tamp.v1.ClusterStatus
+	(*TakeBlockRequest)(nil),        // 36: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 37: tamp.v1.Lease
+	(*Verdict)(nil),                 // 38: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 39: tamp.v1.Refusal
+	(*Table)(nil),                   // 40: tamp.v1.Table
+	(*Run)(nil),                     // 41: tamp.v1.Run
+	(*Sequence)(nil),                // 42: tamp.v1.Sequence
+	(*Sketch)(nil),                  // 43: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 44: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 45: tamp.v1.Policy
+	(*Retention)(nil),               // 46: tamp.v1.Retention
+	(*Cells)(nil),                   // 47: tamp.v1.Cells
+	(*Job)(nil),                     // 48: tamp.v1.Job
+	(*Genesis)(nil),                 // 49: tamp.v1.Genesis
+	(*Settings)(nil),                // 50: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 51: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 52: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 53: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 54: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 55: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 56: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 57: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 58: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 59: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 60: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 61: tamp.v1.Credential
+	(*CredentialList)(nil),          // 62: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 63: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 64: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2229,91 +2248,92 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	33, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
 	34, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
 	35, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	36, // 9: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	37, // 10: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	38, // 11: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	39, // 12: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	40, // 13: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
-	7,  // 14: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	41, // 15: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	39, // 16: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	42, // 17: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	43, // 18: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	44, // 19: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	45, // 20: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	46, // 21: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	12, // 22: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	46, // 23: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	46, // 24: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	39, // 25: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	47, // 26: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 27: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	17, // 28: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	48, // 29: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	49, // 30: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 31: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	29, // 32: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	30, // 33: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	31, // 34: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	32, // 35: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	33, // 36: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	34, // 37: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 38: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 39: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 40: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 41: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	13, // 42: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	14, // 43: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	16, // 44: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	19, // 45: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	22, // 46: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	50, // 47: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	51, // 48: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	52, // 49: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	53, // 50: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	54, // 51: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	55, // 52: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	56, // 53: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	20, // 54: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 55: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	25, // 56: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	26, // 57: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	27, // 58: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	28, // 59: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 60: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	36, // 61: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	36, // 62: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	36, // 63: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	37, // 64: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	37, // 65: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	37, // 66: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 67: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 68: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	39, // 69: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	39, // 70: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	39, // 71: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	15, // 72: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	18, // 73: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	39, // 74: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	23, // 75: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	57, // 76: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	58, // 77: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	39, // 78: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	59, // 79: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	60, // 80: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	60, // 81: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	61, // 82: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	21, // 83: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	62, // 84: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	49, // 85: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	62, // 86: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	62, // 87: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	63, // 88: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	60, // [60:89] is the sub-list for method output_type
-	31, // [31:60] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	36, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	37, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	38, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	39, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	40, // 13: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	41, // 14: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	7,  // 15: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
+	42, // 16: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	40, // 17: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	43, // 18: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	44, // 19: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	45, // 20: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	46, // 21: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	47, // 22: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	12, // 23: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	47, // 24: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	47, // 25: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	40, // 26: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	48, // 27: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 28: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	17, // 29: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	49, // 30: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	50, // 31: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 32: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	29, // 33: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	30, // 34: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	31, // 35: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	32, // 36: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	33, // 37: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	34, // 38: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 39: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	8,  // 40: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	10, // 41: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	11, // 42: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	13, // 43: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	14, // 44: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	16, // 45: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	19, // 46: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	22, // 47: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	51, // 48: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	52, // 49: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	53, // 50: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	54, // 51: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	55, // 52: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	56, // 53: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	57, // 54: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	20, // 55: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 56: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	25, // 57: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	26, // 58: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	27, // 59: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	28, // 60: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 61: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	37, // 62: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	37, // 63: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	37, // 64: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	38, // 65: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	38, // 66: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	38, // 67: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 68: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	9,  // 69: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	40, // 70: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	40, // 71: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	40, // 72: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	15, // 73: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	18, // 74: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	40, // 75: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	23, // 76: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	58, // 77: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	59, // 78: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	40, // 79: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	60, // 80: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	61, // 81: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	61, // 82: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	62, // 83: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	21, // 84: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	63, // 85: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	50, // 86: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	63, // 87: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	63, // 88: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	64, // 89: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	61, // [61:90] is the sub-list for method output_type
+	32, // [32:61] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2334,6 +2354,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		(*Call_Commit)(nil),
 		(*Call_Release)(nil),
 		(*Call_Decline)(nil),
+		(*Call_TakeBlock)(nil),
 	}
 	file_proto_tamp_v1_tamp_proto_msgTypes[4].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[7].OneofWrappers = []any{}

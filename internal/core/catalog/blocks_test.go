@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// takeTokens returns a block's tokens, for the first table.
+func (c *backedUp) takeTokens(count uint32) (leases []*tampv1.Lease) {
+	block := c.do(&wire.Command{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: count}}}).GetLease().GetToken()
+	for i := range uint64(count) {
+		leases = append(leases, &tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: block.Counter + 1 + i, TableId: MaxShards}})
+	}
+	return leases
+}
+
+func TestABackupHoldsOnlyTheTokensOfABlockThatHadCommitted(t *testing.T) {
+	c := newBackedUp()
+	tokens := c.takeTokens(3)
+	c.do(resultOf(tokens[1], 1, 1))
+	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1))
+	c.do(resultOf(tokens[0], 1, 1))
+	c.do(dropOf(c, &tampv1.Cells{MaxWindow: new(int64(0))}))
+	if state := reloaded(t, c.Catalog); state.gauges.kept != 1 || state.GarbageFiles() != 1 {
+		t.Errorf("%d files are kept for the backup and %d are garbage, not one each", state.gauges.kept, state.GarbageFiles())
+	}
+}
+
+// With no verdict, a spent token of an open block would look unspent, and could commit again.
+func TestVerdictsOutlastTheirBlock(t *testing.T) {
+	c := newBackedUp()
+	c.do(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: &tampv1.Settings{VerdictMemoryMs: 1}}}})
+	tokens := c.takeTokens(3 * verdictsPerPage)
+	for _, lease := range tokens[:len(tokens)-1] {
+		c.do(resultOf(lease, 1, 1))
+	}
+	again := func(timeMs int64) tampv1.VerdictKind {
+		c.Apply(&wire.Entry{TimeMs: timeMs})
+		c.Catalog = reloaded(t, c.Catalog)
+		return c.do(resultOf(tokens[verdictsPerPage], 1, 1)).GetVerdict().GetKind()
+	}
+	if got := again(30_000); got != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+		t.Errorf("while the block is open, a retry got %v", got)
+	}
+	c.do(resultOf(tokens[len(tokens)-1], 1, 1))
+	if got := again(31_000); got != tampv1.VerdictKind_VERDICT_KIND_TOO_OLD || c.HasDeadline() {
+		t.Errorf("once it is spent, a retry got %v", got)
+	}
+}
