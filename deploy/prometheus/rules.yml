@@ -65,6 +65,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} holds files whose replacements may be lost.", runbook: "runbook.md#garbage-is-held"}
 
+      - alert: TampReplicaDiffers
+        expr: tamp_replica_differs > 0
+        labels: {severity: page}
+        annotations: {summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} differs from the others, and deleting has stopped.", runbook: "runbook.md#replicas-differ"}
+
       - alert: TampRetentionHasStalled
         expr: max by (job, shard) (tamp_stalled_retentions) > 0
         for: 10m

@@ -36,6 +36,7 @@ tests:
       - {series: 'tamp_failing_jobs{job="tamp",instance="n1",shard="0"}', values: 0x120}
       - {series: 'tamp_quarantined_runs{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x120}
+      - {series: 'tamp_replica_differs{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_stalled_retentions{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
@@ -53,4 +54,5 @@ tests:
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
+          - {labels: '{alertname="TampReplicaDiffers"}', value: 1}
           - {labels: '{alertname="TampRetentionHasStalled"}', value: 1}

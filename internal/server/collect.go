@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/chores/audit"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/retention"
@@ -33,6 +34,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	if n.Hosts(catalog.ClusterShard) {
 		collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
 	}
+	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()
 }
 
@@ -67,3 +69,11 @@ func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error 
 }
 
 func (h hosted) SetStalled(tables uint64) { h.node.SetStalledRetentions(h.id, tables) }
+
+// audited is an audit.Node.
+type audited struct {
+	*api.Service
+	node *node.Node
+}
+
+func (a audited) Leads(shard uint32) bool { return a.node.Leads(shard) }

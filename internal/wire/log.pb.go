@@ -96,6 +96,7 @@ type Command struct {
 	//	*Command_Collected
 	//	*Command_Reincarnate
 	//	*Command_Backup
+	//	*Command_Divergence
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
 	//	*Command_CopyCredential
@@ -284,6 +285,15 @@ func (x *Command) GetBackup() *BackupStep {
 	return nil
 }
 
+func (x *Command) GetDivergence() *Divergence {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Divergence); ok {
+			return x.Divergence
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateCredential() *v1.CreateCredentialRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateCredential); ok {
@@ -467,6 +477,11 @@ type Command_Backup struct {
 	Backup *BackupStep `protobuf:"bytes,50,opt,name=backup,proto3,oneof"`
 }
 
+type Command_Divergence struct {
+	// From the comparison of replicas.
+	Divergence *Divergence `protobuf:"bytes,61,opt,name=divergence,proto3,oneof"`
+}
+
 type Command_CreateCredential struct {
 	// From operators.
 	CreateCredential *v1.CreateCredentialRequest `protobuf:"bytes,40,opt,name=create_credential,json=createCredential,proto3,oneof"`
@@ -550,6 +565,8 @@ func (*Command_Collected) isCommand_Op() {}
 func (*Command_Reincarnate) isCommand_Op() {}
 
 func (*Command_Backup) isCommand_Op() {}
+
+func (*Command_Divergence) isCommand_Op() {}
 
 func (*Command_CreateCredential) isCommand_Op() {}
 
@@ -1229,6 +1246,61 @@ func (x *ClusterRecord) GetSettings() *v1.Settings {
 	return nil
 }
 
+// The result of comparing the replicas' digests.
+type Divergence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that differ from the others, or none.
+	Members []uint64 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The checkpoint that was compared. A result of an earlier one than the last is ignored.
+	Checkpoint    uint64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Divergence) Reset() {
+	*x = Divergence{}
+	mi := &file_internal_wire_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Divergence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Divergence) ProtoMessage() {}
+
+func (x *Divergence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
+func (*Divergence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Divergence) GetMembers() []uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Divergence) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -1236,7 +1308,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xba\f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xf3\f\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1254,7 +1326,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
-	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x12O\n" +
+	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
+	"\n" +
+	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
+	"divergence\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
 	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12>\n" +
 	"\x0fcopy_credential\x18* \x01(\v2\x13.tamp.v1.CredentialH\x00R\x0ecopyCredential\x12@\n" +
@@ -1321,7 +1396,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
-	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"F\n" +
+	"\n" +
+	"Divergence\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\x04R\n" +
+	"checkpointB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -1335,7 +1416,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -1348,67 +1429,69 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Reincarnate)(nil),                // 8: tamp.wire.Reincarnate
 	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
 	(*ClusterRecord)(nil),              // 10: tamp.wire.ClusterRecord
-	(*v1.RenewRequest)(nil),            // 11: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 12: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 13: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 14: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 15: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 16: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 17: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 18: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 19: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 20: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 21: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 22: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 23: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 24: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 25: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 26: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 27: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 28: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 29: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 30: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 31: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 32: tamp.v1.Settings
+	(*Divergence)(nil),                 // 11: tamp.wire.Divergence
+	(*v1.RenewRequest)(nil),            // 12: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 13: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 14: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 15: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 16: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 17: tamp.v1.TakeBlockRequest
+	(*BackupStep)(nil),                 // 18: tamp.wire.BackupStep
+	(*v1.CreateCredentialRequest)(nil), // 19: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 20: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 21: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 22: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 23: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 24: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 25: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 26: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 27: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 28: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 29: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 30: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 31: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 32: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 33: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
 	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	11, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	12, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	13, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	14, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	15, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	16, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	12, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	13, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	14, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	15, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	16, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	17, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
 	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
 	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
 	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
 	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	7,  // 12: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	17, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	18, // 15: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	19, // 16: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	20, // 17: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	21, // 18: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	22, // 19: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	23, // 20: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	24, // 21: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	25, // 22: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	10, // 23: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	26, // 24: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 25: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	27, // 26: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	28, // 27: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	29, // 28: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	30, // 29: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	31, // 30: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	32, // 31: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	11, // 15: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	19, // 16: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	20, // 17: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	21, // 18: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	22, // 19: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	23, // 20: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	24, // 21: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	25, // 22: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	26, // 23: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	10, // 24: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	27, // 25: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 26: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	28, // 27: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	29, // 28: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	30, // 29: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	31, // 30: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	32, // 31: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	33, // 32: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1432,6 +1515,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Backup)(nil),
+		(*Command_Divergence)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),
 		(*Command_CopyCredential)(nil),
@@ -1452,7 +1536,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,6 +101,7 @@ type CatalogHeader struct {
 	// By rising counter.
 	Blocks        []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Epoch         uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Divergence    *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +281,13 @@ func (x *CatalogHeader) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *CatalogHeader) GetDivergence() *Divergence {
+	if x != nil {
+		return x.Divergence
+	}
+	return nil
 }
 
 type Totals struct {
@@ -1377,7 +1385,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xe5\x05\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x9c\x06\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1401,7 +1409,10 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"last_table\x18= \x01(\x04R\tlastTable\x12'\n" +
 	"\x0fforgotten_table\x18> \x01(\x04R\x0eforgottenTable\x12-\n" +
 	"\x06blocks\x18? \x03(\v2\x15.tamp.wire.SavedBlockR\x06blocks\x12\x14\n" +
-	"\x05epoch\x18@ \x01(\x04R\x05epoch\"\xc5\x01\n" +
+	"\x05epoch\x18@ \x01(\x04R\x05epoch\x125\n" +
+	"\n" +
+	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
+	"divergence\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
@@ -1543,10 +1554,11 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*v1.Settings)(nil),       // 14: tamp.v1.Settings
 	(*v1.CredentialList)(nil), // 15: tamp.v1.CredentialList
 	(*Backups)(nil),           // 16: tamp.wire.Backups
-	(*v1.TableSpec)(nil),      // 17: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 19: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 20: tamp.v1.ReleaseCause
+	(*Divergence)(nil),        // 17: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 18: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 19: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 20: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 21: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	14, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -1554,23 +1566,24 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
 	16, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
 	12, // 4: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	17, // 5: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	5,  // 6: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	7,  // 7: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	18, // 8: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	4,  // 9: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	19, // 10: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	6,  // 11: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	6,  // 12: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	9,  // 13: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	20, // 14: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	10, // 15: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 16: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 5: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	18, // 6: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	5,  // 7: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	7,  // 8: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	19, // 9: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	4,  // 10: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	20, // 11: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	6,  // 12: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	6,  // 13: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	9,  // 14: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	21, // 15: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	10, // 16: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 17: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1579,6 +1592,7 @@ func file_internal_wire_snapshot_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_log_proto_init()
 	file_internal_wire_snapshot_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -51,7 +51,8 @@ type Catalog struct {
 	totals                          *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable uint64
-	epoch          uint64 // See Epoch.
+	divergence     *wire.Divergence // Replaced, never changed.
+	epoch          uint64           // See Epoch.
 
 	tables   map[uint64]*Table // Dropped ones too.
 	byName   map[string]*Table
@@ -65,6 +66,7 @@ type Catalog struct {
 
 	// The rest is derived.
 	gauges         gauges
+	digests        digests
 	tablesInOrder  btree.Map[uint64, *Table]
 	spent          *btree.BTreeG[timed] // Dropped tables with nothing left, by when they are forgotten.
 	formats        map[string]int       // How many tables have each.
@@ -130,6 +132,7 @@ func ShardOf(table string, shards uint32) uint32 {
 // Apply applies an entry and returns an outcome for each command. Commands have passed Check.
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.entries++
+	c.checkpointBefore(e.GetTimeMs())
 	c.timeMs = max(c.timeMs, e.GetTimeMs())
 	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
 	c.followed.forget(c.timeMs)
@@ -175,6 +178,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.narrow(op.Narrow)
 	case *wire.Command_Collected:
 		return c.collected(op.Collected)
+	case *wire.Command_Divergence:
+		return c.noteDivergence(op.Divergence)
 	case *wire.Command_Backup:
 		return c.backupStep(op.Backup)
 	case *wire.Command_Reincarnate:
@@ -218,7 +223,8 @@ func (c *Catalog) TimeMs() int64 { return c.timeMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
 func (c *Catalog) HasDeadline() bool {
-	return c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
+	// Only a new checkpoint can show that replicas agree again.
+	return len(c.Diverged()) > 0 || c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
 }
 
 // Incarnation returns the current incarnation.
@@ -258,6 +264,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
+	s.Checkpoints, s.Diverged = c.digests.checkpoints, c.Diverged()
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()

@@ -55,7 +55,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.history.wake()
 	t.dropped = true
 	c.epoch++
-	t.runs, t.producers = newRunList(), newProducers()
+	t.runs, t.producers, t.producerSum = newRunList(), newProducers(), 0
 	c.setSize(t, size{}, 0)
 	delete(c.byName, req.GetTable())
 	c.droppedIDs[req.GetTable()] = t.table
@@ -89,6 +89,7 @@ func (c *Catalog) forgetSpentTables() {
 		}
 		c.spent.Delete(next)
 		t := c.tables[next.id]
+		c.touch(t)
 		delete(c.tables, t.table)
 		c.tablesInOrder.Delete(t.table)
 		c.images.Delete(t.table)

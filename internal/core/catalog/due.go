@@ -36,9 +36,15 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 	return g
 }
 
+// deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
+func (c *Catalog) deletingStopped() bool { return len(c.Diverged()) > 0 }
+
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
 func (c *Catalog) DueGarbage(limit int) []*Garbage {
+	if c.deletingStopped() {
+		return nil
+	}
 	var due []*Garbage
 	var blocked []timed
 	c.dueGarbage.Scan(func(head timed) bool {
@@ -91,7 +97,7 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 func (c *Catalog) HeldGarbage() []*Garbage {
 	var held []*Garbage
 	for _, t := range c.holding.Values() {
-		if !t.deletingPaused {
+		if !t.deletingPaused && !c.deletingStopped() {
 			held = append(held, c.garbageOf(t))
 		}
 	}

@@ -3,6 +3,8 @@ package catalog
 import (
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -24,6 +26,7 @@ type garbageLog struct {
 	held      []*wire.HeldGarbage
 	// Both counts include the held files.
 	files, heldFiles uint64
+	sum              uint64 // Of the records that are not held. See digest.go.
 }
 
 type garbageRecord struct {
@@ -90,6 +93,8 @@ func (g *garbageLog) append(record []byte) {
 	g.builder.Write(record)
 	g.tail = g.builder.String()[g.builder.Len()-size:]
 	g.last++
+	added := reader{s: g.tail[size-len(record):]}
+	g.sum += xxhash.Sum64String(added.string())
 }
 
 // trim takes the records up to a number off the front, and yields them.
@@ -98,7 +103,9 @@ func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 		r := reader{s: chunk}
 		for g.collected < through && r.more() {
 			g.collected++
-			yield(g.collected, r.string())
+			body := r.string()
+			g.sum -= xxhash.Sum64String(body)
+			yield(g.collected, body)
 		}
 		return r.rest()
 	}

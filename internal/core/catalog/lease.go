@@ -101,6 +101,7 @@ func (c *Catalog) openLease(l *lease) *wire.Outcome {
 func (c *Catalog) addLease(l *lease) {
 	c.leases.byCounter[l.counter] = l
 	c.leases.holders.add(l, 1)
+	c.digests.leases += l.digest()
 	heap.Push(&c.leases.byDeadline, l)
 	if l.job != nil {
 		l.job.lease = l
@@ -122,6 +123,7 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 	}
 	delete(c.leases.byCounter, l.counter)
 	c.leases.holders.add(l, -1)
+	c.digests.leases -= l.digest()
 	heap.Remove(&c.leases.byDeadline, l.heapIndex)
 	if l.job != nil {
 		l.job.lease = nil

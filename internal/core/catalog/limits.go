@@ -69,7 +69,7 @@ func Check(cmd *wire.Command) error {
 		return atMost("the number of declined polls", len(op.Decline.GetPolls()), maxDeclinedPolls)
 	case *wire.Command_Backup:
 		return checkBackupStep(op.Backup)
-	case *wire.Command_Collected:
+	case *wire.Command_Collected, *wire.Command_Divergence:
 		return nil
 	case *wire.Command_CreateCredential:
 		return checkCredential(op.CreateCredential)

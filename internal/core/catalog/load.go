@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -33,7 +35,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
 	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), h.GetForgottenTable()
-	c.credentials, c.epoch = h.GetCredentials(), h.GetEpoch()
+	c.credentials, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
@@ -85,11 +87,12 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		c.name(t)
 	}
 	for _, p := range h.GetProducers() {
-		t.producers.Set(p.GetName(), loadProducer(p))
+		t.setProducer(p.GetName(), loadProducer(p))
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
 		packed := r.runs(string(data))
 		t.runs.pages.Load(newPage(packed, len(packed)))
+		t.runs.sum += sumRecords(packed)
 	}
 	if err := t.checkOrder(); err != nil {
 		return err
@@ -109,6 +112,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		c.buf = appendString(c.buf, body)
 	}
 	g.tail = string(c.buf)
+	for _, body := range g.records {
+		g.sum += xxhash.Sum64String(body)
+	}
 	g.files, g.heldFiles = g.measure()
 	c.gauges.garbage += int64(g.files)
 	c.gauges.held += int64(g.heldFiles)
@@ -162,7 +168,8 @@ func (m *verdictMemory) loadPage(r *snapshotReader) error {
 	p := m.writable(saved.GetNumber())
 	p.closedMs = saved.GetClosedMs()
 	for i := range p.verdicts {
-		if p.verdicts[i] = (verdict{words[2*i], words[2*i+1]}); p.verdicts[i].end() != endUnknown {
+		if v := (verdict{words[2*i], words[2*i+1]}); v.end() != endUnknown {
+			m.set(p, uint64(i), v)
 			p.closed++
 		}
 	}

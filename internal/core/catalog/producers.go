@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -29,6 +30,14 @@ type summary struct {
 }
 
 func newProducers() *btree.Map[string, producer] { return btree.NewMap[string, producer](0) }
+
+func (t *tableState) setProducer(name string, p producer) {
+	hash := xxhash.Sum64String(name)
+	if old, had := t.producers.Set(name, p); had {
+		t.producerSum -= mix(hash, old.sequence)
+	}
+	t.producerSum += mix(hash, p.sequence)
+}
 
 func summaryOf(packed string) summary {
 	sum := sumRuns(packed)
@@ -98,7 +107,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 		p.first = p.latest
 	}
 	c.touch(t)
-	t.producers.Set(req.GetProducer(), p)
+	t.setProducer(req.GetProducer(), p)
 }
 
 func (p producer) save(name string) *wire.Producer {
@@ -175,7 +184,7 @@ func (t *Table) judgeSequences(sequences []*tampv1.Sequence) *wire.Outcome {
 func (t *Table) raiseSequences(sequences []*tampv1.Sequence) (raised bool) {
 	for _, s := range sequences {
 		if s.GetLast() > t.Sequence(s.GetProducer()) {
-			t.producers.Set(s.GetProducer(), producer{sequence: s.GetLast()})
+			t.setProducer(s.GetProducer(), producer{sequence: s.GetLast()})
 			raised = true
 		}
 	}

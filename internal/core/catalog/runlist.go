@@ -69,6 +69,7 @@ type runList struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint btree.PathHint
+	sum  uint64 // See digest.go.
 }
 
 func newRunList() runList {
@@ -184,6 +185,16 @@ func (l *runList) replace(s Span, runs []Run, packed string) {
 	} else if len(old) > 0 {
 		tail = old[0].from(s.first())
 		head = old[0].before(tail)
+	}
+	l.sum += sumRecords(packed)
+	for i, p := range old {
+		if i == len(old)-1 {
+			p.data = p.before(tail)
+		}
+		if i == 0 {
+			p.data = p.data[len(head):]
+		}
+		l.sum -= sumRecords(p.data)
 	}
 	if len(old) > 0 && len(head)+len(packed)+len(tail) < minPageBytes {
 		last := old[len(old)-1].last

@@ -166,6 +166,9 @@ func reloaded(t testing.TB, c *Catalog) *Catalog {
 	if err := loaded.Check(); err != nil {
 		t.Fatal(err)
 	}
+	if loaded.Digest() != c.Digest() {
+		t.Fatal("a loaded snapshot has another digest")
+	}
 	if !bytes.Equal(snapshotOf(t, loaded), saved) {
 		t.Fatal("a loaded snapshot writes other bytes")
 	}

@@ -76,7 +76,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		Builds: c.builds.names,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
-		Blocks: c.blocks.save(), Epoch: c.epoch,
+		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: c.forgottenTable,
 		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),

@@ -19,7 +19,7 @@ func (c *Catalog) Sweep(tables []uint64) *Sweep {
 		open: c.openCounters(), images: map[uint64]*Image{},
 	}
 	for _, id := range tables {
-		if image := c.imageOf(id); image != nil && !image.deletingPaused {
+		if image := c.imageOf(id); image != nil && !image.deletingPaused && !c.deletingStopped() {
 			s.images[id] = image
 		}
 	}

@@ -18,10 +18,12 @@ type Table struct {
 	troubled *btree.Map[uint64, *Job] // Nil until a job goes wrong.
 	rank     rank
 
-	image     *Image   // Nil if the table has changed since the last was made.
-	stale     bool     // It is in the catalog's stale list.
-	changedIn uint64   // The last entry that raised the version.
-	history   *history // Nil unless a reader follows the table on this replica.
+	image      *Image   // Nil if the table has changed since the last was made.
+	stale      bool     // It is in the catalog's stale list.
+	undigested bool     // It is in the digests' list of changed tables.
+	digested   uint64   // Its part of the sum over the tables.
+	changedIn  uint64   // The last entry that raised the version.
+	history    *history // Nil unless a reader follows the table on this replica.
 }
 
 // tableState is the part of a table that an Image copies.
@@ -43,10 +45,11 @@ type tableState struct {
 	// When a dropped table is forgotten, or 0 while anything is left of it.
 	forgetMs int64
 
-	runs      runList
-	producers *btree.Map[string, producer]
-	garbage   garbageLog
-	builds    []string // The catalog's, as of the last job to commit here.
+	runs        runList
+	producers   *btree.Map[string, producer]
+	producerSum uint64 // See digest.go.
+	garbage     garbageLog
+	builds      []string // The catalog's, as of the last job to commit here.
 	imports
 	kept []keptRuns // Images share it, so it is only appended to or replaced.
 
@@ -160,6 +163,10 @@ func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
 // touch precedes every change to a table's state.
 func (c *Catalog) touch(t *Table) {
 	t.image = nil
+	if !t.undigested {
+		t.undigested = true
+		c.digests.changed = append(c.digests.changed, t)
+	}
 	if !t.stale {
 		t.stale = true
 		c.stale = append(c.stale, t)

@@ -67,6 +67,7 @@ const verdictsPerPage = 512
 type verdictMemory struct {
 	pages map[uint64]*verdictPage
 	full  []uint64 // The numbers of the full pages, by the time they filled.
+	sum   uint64   // See digest.go.
 	epoch uint64   // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
 }
 
@@ -75,6 +76,7 @@ type verdictPage struct {
 	epoch    uint64
 	closed   int
 	closedMs int64
+	sum      uint64
 	verdicts *[verdictsPerPage]verdict
 }
 
@@ -90,10 +92,20 @@ func (m *verdictMemory) lookUp(counter uint64) verdict {
 	return verdict{}
 }
 
+func (m *verdictMemory) set(p *verdictPage, slot uint64, v verdict) {
+	change := mix(p.number, slot, v.state, v.fingerprint)
+	if old := p.verdicts[slot]; old != (verdict{}) {
+		change -= mix(p.number, slot, old.state, old.fingerprint)
+	}
+	p.verdicts[slot] = v
+	p.sum += change
+	m.sum += change
+}
+
 func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 	number, slot := verdictSlot(counter)
 	p := m.writable(number)
-	p.verdicts[slot] = v
+	m.set(p, slot, v)
 	p.closedMs = timeMs
 	if p.closed++; p.closed == verdictsPerPage {
 		m.full = append(m.full, number)
@@ -108,7 +120,7 @@ func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 func (m *verdictMemory) supersede(counter uint64) {
 	if m.lookUp(counter) == lateVerdict {
 		number, slot := verdictSlot(counter)
-		m.writable(number).verdicts[slot] = duplicateVerdict
+		m.set(m.writable(number), slot, duplicateVerdict)
 	}
 }
 
@@ -128,6 +140,7 @@ func (m *verdictMemory) writable(number uint64) *verdictPage {
 func (m *verdictMemory) forget(closedBeforeMs int64, keepFrom uint64) {
 	firstKept, _ := verdictSlot(keepFrom)
 	for len(m.full) > 0 && m.pages[m.full[0]].closedMs < closedBeforeMs && m.full[0] < firstKept {
+		m.sum -= m.pages[m.full[0]].sum
 		delete(m.pages, m.full[0])
 		m.full = m.full[1:]
 	}

@@ -6,6 +6,7 @@ package metrics
 import (
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s := s.with("shard", strconv.Itoa(int(shard.Shard)))
 		leads := shard.State == tampv1.ReplicaState_REPLICA_STATE_LEADER && shard.AgeMs < maxLeaderAgeMs
 		s.gauge("leader", "1 if this node leads the shard.", one(leads))
-		s.replica(shard)
+		s.replica(shard, status.Id)
 		if leads {
 			s.leader(shard, status.Genesis.Replicas)
 		}
@@ -77,9 +78,10 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	s.histogram("batch_commands", "Commands in each log entry that this node proposed.", detail.BatchCommands)
 }
 
-func (s sink) replica(shard *tampv1.ShardStatus) {
+func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 	recovering := shard.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
 	s.gauge("recovering", "1 if this replica is recovering.", one(recovering))
+	s.gauge("replica_differs", "1 if this replica's state was found to differ from the others'.", one(slices.Contains(shard.Diverged, member)))
 	s.gauge("term", "This replica's Raft term.", float64(shard.Term))
 	s.gauge("applied_index", "The last log entry that this replica applied.", float64(shard.AppliedIndex))
 	s.gauge("disk_wait_seconds", "The age of the write to disk that is under way.", float64(shard.DiskWaitMs)/1000)

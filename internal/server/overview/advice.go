@@ -126,6 +126,10 @@ func (c *cluster) warn() {
 		}
 	}
 	for _, s := range c.Shards {
+		for _, member := range s.Diverged {
+			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
+				s.Shard, c.Members[member-1].Name)
+		}
 		if s.BackupFailure != "" {
 			warn("The latest backup failed: %s.", s.BackupFailure)
 		}

@@ -650,8 +650,12 @@ type ShardStatus struct {
 	GarbageOverdueMs uint64 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
 	// Tables whose retention waits for an operator, because the clock is far ahead of their cutoffs. Only the leader knows.
 	StalledRetentions uint64 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Digests of this replica's state at the last few points of the log where every replica takes one, oldest first.
+	Checkpoints []*Checkpoint `protobuf:"bytes,60,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
+	Diverged      []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -978,6 +982,73 @@ func (x *ShardStatus) GetStalledRetentions() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetDiverged() []uint64 {
+	if x != nil {
+		return x.Diverged
+	}
+	return nil
+}
+
+// Two replicas of one shard and incarnation that have the same number must have the same digest.
+type Checkpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Checkpoint) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // The answering node's view. It needs no quorum.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1018,7 +1089,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1101,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1114,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1193,7 +1264,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1276,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1289,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resource) GetName() string {
@@ -1264,7 +1335,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1347,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1360,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1347,7 +1418,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1430,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1443,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1418,7 +1489,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1501,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1514,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetName() string {
@@ -1522,7 +1593,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1605,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1618,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1575,7 +1646,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1658,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1671,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -1648,7 +1719,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1731,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1744,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -1784,7 +1855,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1867,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1880,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1888,7 +1959,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
-	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xb8\v\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\x8b\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1937,7 +2008,13 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
-	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\"\x9e\x05\n" +
+	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x125\n" +
+	"\vcheckpoints\x18< \x03(\v2\x13.tamp.v1.CheckpointR\vcheckpoints\x12\x1a\n" +
+	"\bdiverged\x18= \x03(\x04R\bdiverged\"<\n" +
+	"\n" +
+	"Checkpoint\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9e\x05\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2054,7 +2131,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),      // 1: tamp.v1.FindingKind
@@ -2064,16 +2141,17 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),        // 5: tamp.v1.Member
 	(*Genesis)(nil),       // 6: tamp.v1.Genesis
 	(*ShardStatus)(nil),   // 7: tamp.v1.ShardStatus
-	(*NodeStatus)(nil),    // 8: tamp.v1.NodeStatus
-	(*Resource)(nil),      // 9: tamp.v1.Resource
-	(*NodeDetail)(nil),    // 10: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 11: tamp.v1.Histogram
-	(*Worker)(nil),        // 12: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 13: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 14: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 15: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 16: tamp.v1.MemberStatus
-	(*Table)(nil),         // 17: tamp.v1.Table
+	(*Checkpoint)(nil),    // 8: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),    // 9: tamp.v1.NodeStatus
+	(*Resource)(nil),      // 10: tamp.v1.Resource
+	(*NodeDetail)(nil),    // 11: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 12: tamp.v1.Histogram
+	(*Worker)(nil),        // 13: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 14: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 15: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 16: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 17: tamp.v1.MemberStatus
+	(*Table)(nil),         // 18: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2081,33 +2159,34 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	5,  // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	6,  // 5: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	3,  // 6: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 7: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	10, // 8: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	9,  // 9: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	12, // 10: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	17, // 11: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	11, // 12: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	11, // 13: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	11, // 14: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	13, // 15: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	17, // 16: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	14, // 17: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 18: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 19: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	16, // 20: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	7,  // 21: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 22: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	12, // 23: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	17, // 24: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	13, // 25: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	8,  // 26: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 5: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	6,  // 6: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	3,  // 7: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 8: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	11, // 9: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 10: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	13, // 11: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	18, // 12: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 13: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 14: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 15: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 16: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	18, // 17: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 18: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 19: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 20: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 21: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	7,  // 22: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 23: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 24: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	18, // 25: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	14, // 26: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	9,  // 27: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2122,7 +2201,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

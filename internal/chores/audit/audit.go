@@ -1,0 +1,113 @@
+// Package audit compares the digests of a shard's replicas, and stops the shard's deleting while they differ.
+//
+// A difference means a bug or a fault in memory, and nothing says which state is right. The result is logged,
+// so it holds whichever replica leads, until the members that it names agree with the others again.
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This is far shorter than the default delete delay, so a difference is found before its garbage is due.
+const compareEvery = 10 * time.Second
+
+// A Node is this member, and its way to the others.
+type Node interface {
+	// Leads reports whether it leads a shard.
+	Leads(shard uint32) bool
+	// Statuses returns the status of each member that answers.
+	Statuses(context.Context) []*tampv1.NodeStatus
+	// LogDivergence returns once the result is applied.
+	LogDivergence(ctx context.Context, shard uint32, found *wire.Divergence) error
+}
+
+// Run compares the replicas of the shards that a member leads, until ctx ends. It asks each member once for all shards.
+func Run(ctx context.Context, node Node, member uint64, shards uint32, log *slog.Logger) {
+	for (chores.Machine{}).Sleep(ctx, compareEvery) {
+		statuses := node.Statuses(ctx)
+		for shard := range shards {
+			if !node.Leads(shard) {
+				continue
+			}
+			found := compare(replicasOf(statuses, shard), member)
+			if found == nil {
+				continue
+			}
+			if len(found.GetMembers()) > 0 {
+				log.Error("replicas differ, so the shard deletes nothing", "shard", shard, "members", found.GetMembers())
+			}
+			if err := node.LogDivergence(ctx, shard, found); err != nil && ctx.Err() == nil {
+				log.Warn("the comparison of replicas could not be logged, and will be repeated", "shard", shard, "error", err)
+			}
+		}
+	}
+}
+
+func replicasOf(statuses []*tampv1.NodeStatus, shard uint32) map[uint64]*tampv1.ShardStatus {
+	replicas := map[uint64]*tampv1.ShardStatus{}
+	for _, status := range statuses {
+		for _, replica := range status.GetShards() {
+			if replica.GetShard() == shard {
+				replicas[status.GetId()] = replica
+			}
+		}
+	}
+	return replicas
+}
+
+// compare returns what the leader should log, or nil if there is no news.
+func compare(replicas map[uint64]*tampv1.ShardStatus, leader uint64) *wire.Divergence {
+	own := replicas[leader]
+	// The checkpoint to compare is the newest of those that the most replicas have.
+	var number uint64
+	var digests map[uint64]uint64
+	for _, checkpoint := range own.GetCheckpoints() {
+		if found := digestsAt(replicas, own.GetIncarnation(), checkpoint.GetNumber()); len(found) >= len(digests) {
+			number, digests = checkpoint.GetNumber(), found
+		}
+	}
+	if len(digests) < 2 {
+		return nil
+	}
+	votes := map[uint64]int{}
+	for _, digest := range digests {
+		votes[digest]++
+	}
+	var odd []uint64
+	for member, digest := range digests {
+		if 2*votes[digest] <= len(digests) {
+			odd = append(odd, member)
+		}
+	}
+	// A member that was named stays so until it has been compared again.
+	for _, member := range own.GetDiverged() {
+		if _, compared := digests[member]; !compared {
+			odd = append(odd, member)
+		}
+	}
+	slices.Sort(odd)
+	if slices.Equal(odd, own.GetDiverged()) {
+		return nil
+	}
+	return &wire.Divergence{Members: odd, Checkpoint: number}
+}
+
+// digestsAt returns the members' digests at a checkpoint. A replica of another incarnation may have had another log.
+func digestsAt(replicas map[uint64]*tampv1.ShardStatus, incarnation uint32, number uint64) map[uint64]uint64 {
+	digests := map[uint64]uint64{}
+	for member, replica := range replicas {
+		for _, checkpoint := range replica.GetCheckpoints() {
+			if checkpoint.GetNumber() == number && replica.GetIncarnation() == incarnation {
+				digests[member] = checkpoint.GetDigest()
+			}
+		}
+	}
+	return digests
+}

@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"fmt"
+	"testing"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestTheReplicaThatDiffersIsNamedUntilItAgreesAgain(t *testing.T) {
+	// Each member's digests are those of checkpoints 1, 2 and so on. 0 stands for one that it lacks.
+	for _, test := range []struct {
+		name     string
+		digests  [][]uint64
+		diverged []uint64
+		want     string
+	}{
+		{"all agree", [][]uint64{{7, 8}, {7, 8}, {7, 8}}, nil, "no news"},
+		{"a follower differs", [][]uint64{{7, 8}, {7, 9}, {7, 8}}, nil, "[2] at 2"},
+		{"the leader differs", [][]uint64{{7, 9}, {7, 8}, {7, 8}}, nil, "[1] at 2"},
+		{"one that is behind differs", [][]uint64{{7, 8}, {7, 8}, {6}}, nil, "[3] at 1"},
+		{"two differ and the third is down", [][]uint64{{7}, {6}}, nil, "[1 2] at 1"},
+		{"nobody else has a checkpoint", [][]uint64{{7}, {0}, {0}}, nil, "no news"},
+		{"the named member is down", [][]uint64{{7}, {7}}, []uint64{3}, "no news"},
+		{"the named member is replaced", [][]uint64{{7, 8}, {7, 8}, {0, 8}}, []uint64{3}, "[] at 2"},
+	} {
+		replicas := map[uint64]*tampv1.ShardStatus{}
+		for i, digests := range test.digests {
+			replica := &tampv1.ShardStatus{Diverged: test.diverged}
+			for number, digest := range digests {
+				if digest != 0 {
+					replica.Checkpoints = append(replica.Checkpoints, &tampv1.Checkpoint{Number: uint64(number + 1), Digest: digest})
+				}
+			}
+			replicas[uint64(i+1)] = replica
+		}
+		got := "no news"
+		if found := compare(replicas, 1); found != nil {
+			got = fmt.Sprint(found.GetMembers(), " at ", found.GetCheckpoint())
+		}
+		if got != test.want {
+			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Replicas apply the same entries, so they hold the same state, unless there is a bug or a fault in memory. A leader
+// whose state is wrong could delete live files. So each replica keeps a digest of its state, and takes a checkpoint
+// of it at the same points of the log, for others to compare.
+//
+// The digest is made of sums, of a hash of each run, garbage record, producer, lease and verdict. So it is kept up
+// as they come and go, and a replica that loads a snapshot works out the same one from scratch. It is never stored.
+
+const (
+	// A checkpoint is taken before the first entry of each such period of shard time.
+	checkpointEveryMs = 5000
+	keptCheckpoints   = 4
+)
+
+type digests struct {
+	// The sum over the tables, each as of the last checkpoint. Those in changed have moved on since.
+	tables      uint64
+	changed     []*Table
+	leases      uint64
+	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
+}
+
+// mix hashes a few numbers. It is far cheaper than hashing their bytes.
+func mix(words ...uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	hash := uint64(len(words))
+	for _, word := range words {
+		high, low := bits.Mul64(hash^word^odd, odd)
+		hash = high ^ low
+	}
+	return hash
+}
+
+// sumRecords adds up the hashes of some packed records.
+func sumRecords(packed string) (sum uint64) {
+	for packed != "" {
+		record := firstRecord(packed).s
+		sum += xxhash.Sum64String(record)
+		packed = packed[len(record):]
+	}
+	return sum
+}
+
+func flagBits(flags ...bool) (word uint64) {
+	for i, set := range flags {
+		if set {
+			word |= 1 << i
+		}
+	}
+	return word
+}
+
+func (t *tableState) digest() uint64 {
+	return mix(t.table, t.version, t.revision, t.lastPosition, flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
+		t.runs.sum, t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
+		uint64(len(t.kept)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
+}
+
+func (l *lease) digest() uint64 { return mix(l.counter, uint64(l.kind), l.table.table, l.owner) }
+
+// Digest returns a digest of the replicated state. It visits the tables that changed since the last call.
+func (c *Catalog) Digest() uint64 {
+	d := &c.digests
+	for _, t := range d.changed {
+		d.tables -= t.digested
+		t.digested, t.undigested = 0, false
+		if !c.forgotten(t.table) {
+			t.digested = t.digest()
+		}
+		d.tables += t.digested
+	}
+	d.changed = slices.Delete(d.changed, 0, len(d.changed))
+	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.Incarnation()),
+		c.lastTable, c.lastJob, c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
+}
+
+// checkpointBefore precedes an entry with this time.
+func (c *Catalog) checkpointBefore(timeMs int64) {
+	number := timeMs / checkpointEveryMs
+	if number <= c.timeMs/checkpointEveryMs {
+		return
+	}
+	kept := c.digests.checkpoints[max(0, len(c.digests.checkpoints)+1-keptCheckpoints):]
+	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})
+}
+
+// Diverged returns the members whose replicas were last found to differ from the others.
+func (c *Catalog) Diverged() []uint64 { return c.divergence.GetMembers() }
+
+func (c *Catalog) noteDivergence(found *wire.Divergence) *wire.Outcome {
+	if found.GetCheckpoint() >= c.divergence.GetCheckpoint() {
+		c.divergence = found
+	}
+	return &wire.Outcome{}
+}

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"bytes"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func lastCheckpoint(c *Catalog) *tampv1.Checkpoint {
+	c.Apply(&wire.Entry{TimeMs: c.timeMs + checkpointEveryMs})
+	status := &tampv1.ShardStatus{}
+	c.Describe(status)
+	return status.Checkpoints[len(status.Checkpoints)-1]
+}
+
+func TestACheckpointShowsOneChangedByteOfAFilesName(t *testing.T) {
+	c := newBackedUp()
+	c.fill(3000, 100)
+	saved := snapshotOf(t, c.Catalog)
+	damaged, err := Load(bytes.NewReader(bytes.Replace(saved, []byte("77.sst"), []byte("77.ssu"), 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sound := reloaded(t, c.Catalog)
+	want := lastCheckpoint(c.Catalog)
+	if got := lastCheckpoint(sound); !proto.Equal(got, want) {
+		t.Errorf("a replica that loaded a snapshot has %v, not %v", got, want)
+	}
+	if got := lastCheckpoint(damaged); got.Number != want.Number || got.Digest == want.Digest {
+		t.Errorf("a damaged replica has %v, and a sound one %v", got, want)
+	}
+}
+
+func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
+	c := New(0, 1, nil)
+	churn(t, c, 3)
+	c.Apply(&wire.Entry{TimeMs: c.timeMs + 3_600_000})
+	for _, step := range []struct {
+		found    *wire.Divergence
+		deleting bool
+	}{
+		{&wire.Divergence{Checkpoint: 5, Members: []uint64{2}}, false},
+		{&wire.Divergence{Checkpoint: 4}, false},
+		{&wire.Divergence{Checkpoint: 6}, true},
+	} {
+		applyOne(c, &wire.Command{Op: &wire.Command_Divergence{Divergence: step.found}})
+		c = reloaded(t, c)
+		due, orphans := c.DueGarbage(1), c.Sweep([]uint64{MaxShards}).Orphans([]string{"tamp/00000001/64/1-orphan"})
+		if (len(due) > 0) != step.deleting || (len(orphans) > 0) != step.deleting {
+			t.Errorf("after %v, %d tables have garbage due, and the orphans are %v", step.found, len(due), orphans)
+		}
+	}
+}
