@@ -21,7 +21,7 @@ import (
 // Who may make each call, besides admins. A session's calls go by their field names.
 var mayCall = map[string]string{
 	"Session": "reader writer worker", "Status": "reader writer worker",
-	"BeginIngest": "writer", "begin_ingest": "writer",
+	"BeginIngest": "writer", "begin_ingest": "writer", "take_block": "writer",
 	"Pin": "reader writer", "pin": "reader writer",
 	"Poll": "worker", "poll": "worker", "decline": "worker",
 	"Renew": "reader writer worker", "renew": "reader writer worker",
