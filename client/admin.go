@@ -151,12 +151,6 @@ func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeSt
 	return direct(ctx, c, address, tampv1.TampClient.Status, &tampv1.StatusRequest{})
 }
 
-// Override makes one recovering node go on without the members it waits for.
-// Acknowledged changes may be lost. It is tried once.
-func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
-	return direct(ctx, c, address, tampv1.TampClient.Override, &tampv1.OverrideRequest{})
-}
-
 // direct makes one try on one node.
 func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/server/overview"
 )
 
@@ -16,7 +17,8 @@ type nodeCmd struct {
 type overrideCmd struct {
 	Address        string        `arg:"" name:"addr" help:"A member that is recovering."`
 	AcceptDataLoss bool          `commandLineOnly:"" help:"Go ahead. Without this, only say what would happen."`
-	Timeout        time.Duration `default:"10s" help:"How long to wait for the node."`
+	SkipStoreCheck bool          `commandLineOnly:"" help:"Go ahead even if the surviving disks name files that the store lacks, or are older than a backup."`
+	Timeout        time.Duration `default:"1h" help:"How long to wait for the node, which first lists the store."`
 	accessFlags
 }
 
@@ -28,7 +30,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	defer cl.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	status, err := cl.NodeStatus(ctx, c.Address)
+	status, err := admin.Status(ctx, cl, c.Address)
 	if err != nil {
 		return err
 	}
@@ -42,7 +44,11 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 			"If there is no other way, add --accept-data-loss",
 			c.Address, recovery)
 	}
-	if _, err := cl.Override(ctx, c.Address); err != nil {
+	override := cl.Override
+	if c.SkipStoreCheck {
+		override = cl.OverrideUnchecked
+	}
+	if _, err := override(ctx, c.Address); err != nil {
 		return err
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A caller waits this long for a shard to load before it is told to try another node.
@@ -41,36 +39,6 @@ func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Catalo
 		return err
 	}
 	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog()) })
-}
-
-// Override makes every recovering replica of this node go on without the members that it waits for.
-func (n *Node) Override(ctx context.Context) error {
-	m, err := n.running()
-	if err != nil {
-		return err
-	}
-	recovering := 0
-	var refusals error
-	for _, h := range m.hosted {
-		err := h.call(ctx, func(now time.Duration) {
-			if h.shard.Replica().Status().State != tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
-				return
-			}
-			recovering++
-			if err := h.shard.Replica().Override(now); err != nil {
-				refusals = errors.Join(refusals, fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, err))
-				return
-			}
-			h.logger.Warn("an operator has overridden recovery: acknowledged changes may be lost")
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if recovering == 0 {
-		return fmt.Errorf("%w: none of its shards is recovering, so there is nothing to override", ErrConflict)
-	}
-	return refusals
 }
 
 func (n *Node) hosting(shard uint32) (*shardHost, error) {

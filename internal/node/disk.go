@@ -16,52 +16,38 @@ import (
 // A failed copy is reported no sooner than this, so that a dead donor is not dialled in a tight loop.
 const failedCopyPause = 100 * time.Millisecond
 
-// boot reads the shard's disk. A damaged one is set aside, if there are other replicas to recover from.
-func (h *shardHost) boot(marker *logstore.Marker) (*logstore.Log, replica.Boot, error) {
-	log, boot, err := h.load(marker)
-	switch {
-	case !errors.Is(err, logstore.ErrCorrupt):
-	case len(h.members) == 1:
-		err = fmt.Errorf("%w; there is no other replica to recover from, so the files are left as they are: restore a backup", err)
-	default:
-		aside, moveErr := h.node.folder.SetAside(h.id)
-		if moveErr != nil {
-			return nil, boot, h.node.diskFault("set aside a damaged shard", errors.Join(err, moveErr))
-		}
-		h.logger.Error("the shard's files are damaged; they are set aside, and the shard recovers from its other replicas", "cause", err, "aside", aside)
-		log, boot, err = h.load(marker)
+// load adds the snapshot to what the log holds of the shard. If that is damaged, the shard
+// starts empty and recovers from its other replicas, if it has any.
+func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
+	err := h.loadSnapshot(&boot)
+	if !errors.Is(err, logstore.ErrCorrupt) {
+		return boot, err
 	}
-	if err != nil {
-		return nil, boot, fmt.Errorf("shard %d cannot start: %w", h.id, err)
+	if len(h.members) == 1 {
+		return boot, withoutOtherReplica(err)
 	}
-	return log, boot, nil
+	aside, moveErr := h.node.folder.SetAside(h.id)
+	if moveErr == nil {
+		moveErr = h.member.log.log.Forget(h.id)
+	}
+	if moveErr != nil {
+		return boot, h.node.diskFault("set aside a damaged shard", errors.Join(err, moveErr))
+	}
+	h.logger.Error("the shard's snapshot is damaged; it is set aside, and the shard recovers from its other replicas", "cause", err, "aside", aside)
+	return replica.Boot{Marker: boot.Marker}, nil
 }
 
-func (h *shardHost) load(marker *logstore.Marker) (_ *logstore.Log, _ replica.Boot, err error) {
-	log, boot, err := h.node.folder.OpenLog(h.id)
-	if err != nil {
-		return nil, boot, err
-	}
-	defer func() {
-		if err != nil {
-			_ = log.Close() // The first error is the cause.
-		}
-	}()
-	if marker != nil {
-		if boot.Marker, err = marker.Read(); err != nil {
-			return nil, boot, err
-		}
-	}
+func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
 	if len(h.members) == 1 && boot.State == nil {
-		return nil, boot, fmt.Errorf("%w: the log is missing", logstore.ErrCorrupt)
+		return fmt.Errorf("%w: the log is missing", logstore.ErrCorrupt)
 	}
 	file := boot.State.GetSnapshot().GetFile()
 	if file != 0 {
 		if boot.Snapshot, err = h.snapshots.Load(file, h.decode); err != nil {
-			return nil, boot, err
+			return err
 		}
 	}
-	return log, boot, h.snapshots.KeepOnly(file)
+	return h.snapshots.KeepOnly(file)
 }
 
 func (h *shardHost) decode(r io.Reader) (any, error) {
@@ -80,40 +66,7 @@ func (n *Node) diskFault(step string, err error) error {
 }
 
 // Write implements replica.Env.
-func (h *shardHost) Write(w *replica.Write) { h.writes <- w }
-
-func (h *shardHost) writeLog(log *logstore.Log, marker *logstore.Marker) {
-	written := func(now time.Duration) { h.shard.Replica().Written(now) }
-	for {
-		select {
-		case <-h.node.ctx.Done():
-			return
-		case w := <-h.writes:
-			h.writingSince.Store(int64(h.node.now()))
-			if err := log.Write(w); err != nil {
-				h.node.fail(h.node.diskFault("write its log", err))
-				return
-			}
-			if marker != nil {
-				if err := marker.Set(w.State.Marker); err != nil {
-					h.node.fail(fmt.Errorf("stopping, because this node cannot write its sync marker: %w; make room in --marker-dir, then restart", err))
-					return
-				}
-			}
-			h.writingSince.Store(0)
-			h.noteState(w.State)
-			h.mailbox.post(written)
-		}
-	}
-}
-
-func (h *shardHost) watchLog(log *logstore.Log) {
-	select {
-	case <-h.node.ctx.Done():
-	case err := <-log.Faults():
-		h.node.fail(h.node.diskFault("maintain its log", err))
-	}
-}
+func (h *shardHost) Write(w *replica.Write) { h.member.log.add(logstore.Write{Shard: h.id, Write: w}) }
 
 // SaveSnapshot implements replica.Env.
 func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
@@ -142,7 +95,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 		start := time.Now()
 		var snapshot *wire.Snapshot
 		var state any
-		err := h.member.transport.CopySnapshot(ctx, from, h.id, ticket, func(lent *wire.Snapshot, r io.Reader) (err error) {
+		err := h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, func(lent *wire.Snapshot, r io.Reader) (err error) {
 			if state, lent.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
 				snapshot = lent
 			} else if !errors.Is(err, logstore.ErrBadSource) {

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 )
 
@@ -23,7 +26,7 @@ func (c *testCluster) wipe(n *testNode) {
 // snapshotting makes every node save snapshots and trim its log after a few writes.
 func (c *testCluster) snapshotting() *testCluster {
 	for _, n := range c.nodes {
-		n.cfg.SnapshotFloor = 1 << 10
+		n.cfg.SnapshotFloor, n.cfg.segmentBytes = 1<<10, 4<<10
 	}
 	return c
 }
@@ -156,7 +159,7 @@ func TestForgetfulReplicaWaitsForTheOneThatRemembers(t *testing.T) {
 			c.wipe(n)
 			must(c.t, os.Rename(oldCopy, n.cfg.DataDir))
 		},
-		"damaged log":      func(c *testCluster, n *testNode, _ string) { c.damage(n, "shard-0/log/*") },
+		"damaged log":      func(c *testCluster, n *testNode, _ string) { c.damage(n, "log/*.segment") },
 		"damaged snapshot": func(c *testCluster, n *testNode, _ string) { c.damage(n, "shard-0/*.snapshot") },
 		"damaged member":   func(c *testCluster, n *testNode, _ string) { c.damage(n, "member") },
 	} {
@@ -186,7 +189,7 @@ func TestForgetfulReplicaWaitsForTheOneThatRemembers(t *testing.T) {
 }
 
 func TestLoneMemberWithADamagedDiskStopsAndTouchesNothing(t *testing.T) {
-	for _, pattern := range []string{"shard-0/log/*", "shard-0/*.snapshot", "member"} {
+	for _, pattern := range []string{"log/*.segment", "shard-0/*.snapshot", "member"} {
 		t.Run(pattern, func(t *testing.T) {
 			c := emptyCluster(t, 1, 1, 1).snapshotting().found()
 			n := c.nodes[0]
@@ -212,7 +215,7 @@ func TestFullDiskStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 	n := c.nodes[0]
 	var full atomic.Bool
 	n.cfg.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+		if full.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".segment") {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -249,4 +252,68 @@ func TestLeaderWithAStalledDiskHoldsUpNobodyAndComesBack(t *testing.T) {
 	c.crash(others[0])
 	c.write(leader, 1)
 	c.check(leader, others[1])
+}
+
+// With no marker and no peer, only the log itself can show that its end is damaged.
+func TestLoneMemberServesNothingShortAfterAStopAndAReboot(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1).found()
+	n := c.nodes[0]
+	for range 20 {
+		c.write(n, 1)
+	}
+	c.crash(n)
+	c.reboot(n)
+	segments, err := filepath.Glob(filepath.Join(n.cfg.DataDir, "log/*.segment"))
+	must(t, err)
+	for _, path := range segments {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, bytes.Replace(data, []byte("table19"), []byte("table18"), 1), 0o600))
+	}
+	n.Node, err = Open(n.cfg)
+	must(t, err)
+	if err := c.failure(n); !errors.Is(err, logstore.ErrCorrupt) {
+		t.Errorf("the node stopped with %v", err)
+	}
+}
+
+func TestLoneMemberMovesToAnotherMachineAndBack(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1).found()
+	n := c.nodes[0]
+	first := n.cfg.MarkerDir
+	for _, next := range []string{markerDir(t), first} {
+		c.write(n, 3)
+		c.crash(n)
+		n.cfg.MarkerDir = next
+		c.start(n)
+		c.check(n)
+	}
+}
+
+func TestAPreviewOfAnOverrideHasWhatOnlyTheSurvivorsLogHas(t *testing.T) {
+	c := threeNodes(t)
+	c.needMarkers()
+	survivor := c.nodes[0]
+	c.write(survivor, 1)
+	c.check(c.nodes...)
+	c.wipe(c.nodes[2])
+	// The survivor's disk has this entry, but no later write says that it is committed.
+	c.write(survivor, 1)
+	c.crash(c.nodes...)
+	c.wipe(c.nodes[1])
+	c.reboot(survivor)
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		var tables []string
+		c.eventually("an override is possible", func() bool {
+			return n.PreviewOverride(t.Context(), func(state *catalog.Catalog) {
+				for table := range state.TablesAfter(0) {
+					tables = append(tables, table.Spec().GetName())
+				}
+			}) == nil
+		})
+		if !slices.Equal(tables, c.acknowledged) {
+			t.Errorf("%s would go on with %v", n.member.Name, tables)
+		}
+	}
 }

@@ -25,10 +25,10 @@ func (n *Node) stalled(limit time.Duration) string {
 	if age := n.now() - time.Duration(m.door.tickedAt.Load()); age > limit {
 		return fmt.Sprintf("its door has not run for %v; check its CPU and memory", age.Round(time.Second))
 	}
+	if age := m.log.wait(); age > limit {
+		return fmt.Sprintf("a write to its disk has taken %v so far; check the disk", age.Round(time.Second))
+	}
 	for _, h := range m.hosted {
-		if age := h.diskWait(); age > limit {
-			return fmt.Sprintf("a write to its disk has taken %v so far; check the disk", age.Round(time.Second))
-		}
 		if age := h.viewAge(h.view.Load()); age > limit {
 			return fmt.Sprintf("its replica of shard %d has not run for %v; check its CPU and memory", h.id, age.Round(time.Second))
 		}
@@ -57,13 +57,6 @@ func (n *Node) Unfit() string {
 		return "it reaches the leader of no shard, or of fewer than another node does"
 	}
 	return ""
-}
-
-func (h *shardHost) diskWait() time.Duration {
-	if since := h.writingSince.Load(); since != 0 {
-		return max(0, h.node.now()-time.Duration(since))
-	}
-	return 0
 }
 
 // viewAge is 0 until the shard's loop has begun, since loading a large snapshot takes a while.

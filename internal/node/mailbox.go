@@ -51,14 +51,7 @@ func (m *mailbox) offer(e event) {
 
 func (m *mailbox) add(e event) {
 	if m.events = append(m.events, e); len(m.events) == 1 {
-		m.signal()
-	}
-}
-
-func (m *mailbox) signal() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
+		signal(m.wake)
 	}
 }
 
@@ -93,7 +86,7 @@ func (m *mailbox) run(stop <-chan struct{}, clock func() time.Duration, target m
 			target.tick(now)
 		}
 		if target.advance(now) {
-			m.signal()
+			signal(m.wake)
 		}
 	}
 }

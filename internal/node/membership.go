@@ -35,6 +35,9 @@ func (n *Node) resume() error {
 		if err := errors.Join(checkIdentity(identity), n.checkName(identity)); err != nil {
 			return fmt.Errorf("%s: %w", n.cfg.DataDir, err)
 		}
+		if err := n.upgrade(identity); err != nil {
+			return err
+		}
 		n.start(identity)
 		return nil
 	// A single address may be this node's own, and a cluster of one has nobody to recover from.
@@ -109,32 +112,32 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 var errNoSeed = errors.New("it is still empty, because it could not restore")
 
 func (n *Node) markBirth(identity *wire.Identity, seed Seed) error {
+	var births []logstore.Write
 	for _, id := range shardsOf(identity.Genesis, identity.Id) {
-		log, _, err := n.folder.OpenLog(id)
+		w, err := n.birth(id, seed)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(n.writeBirth(log, id, seed), log.Close()); err != nil {
-			return err
-		}
+		births = append(births, logstore.Write{Shard: id, Write: w})
 	}
-	return nil
-}
-
-func (n *Node) writeBirth(log *logstore.Log, id uint32, seed Seed) error {
-	state, err := seed(id)
-	if err != nil {
-		return fmt.Errorf("%w shard %d: %w", errNoSeed, id, err)
-	}
-	if state == nil {
-		return log.Write(replica.Birth())
-	}
-	const file = 1
-	size, err := n.folder.Snapshots(id).Save(file, state)
+	log, _, err := n.folder.OpenLog(logstore.LogConfig{Shards: identity.Genesis.Shards})
 	if err != nil {
 		return err
 	}
-	return log.Write(replica.BirthFrom(file, size))
+	return errors.Join(log.Write(births...), log.Close())
+}
+
+func (n *Node) birth(id uint32, seed Seed) (*replica.Write, error) {
+	state, err := seed(id)
+	if err != nil {
+		return nil, fmt.Errorf("%w shard %d: %w", errNoSeed, id, err)
+	}
+	if state == nil {
+		return replica.Birth(), nil
+	}
+	const file = 1
+	size, err := n.folder.Snapshots(id).Save(file, state)
+	return replica.BirthFrom(file, size), err
 }
 
 // join asks around for the genesis until the node has one.
@@ -188,6 +191,7 @@ func (n *Node) start(identity *wire.Identity) {
 	m.transport = transport.New(transport.Config{
 		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
 	})
+	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
 	m.door = newDoorHost(m)
 	m.door.tickedAt.Store(int64(n.now()))
 	for _, id := range shardsOf(genesis, m.id) {
@@ -196,9 +200,7 @@ func (n *Node) start(identity *wire.Identity) {
 	}
 	n.member.Store(m)
 	n.wg.Go(func() { m.door.mailbox.run(n.ctx.Done(), n.now, m.door) })
-	for _, h := range m.hosted {
-		n.wg.Go(h.run)
-	}
+	n.wg.Go(func() { m.log.runReplicas(identity) })
 	n.wg.Go(func() { n.keepReserves(m) })
 	close(n.started)
 }

@@ -66,8 +66,9 @@ type Config struct {
 	// Build names this binary in status.
 	Build string
 
-	// Tests replace the disk.
-	fs vfs.FS
+	// Tests replace the disk, and make the log's segments small.
+	fs           vfs.FS
+	segmentBytes uint64
 }
 
 // Node is one running member, or an empty node that waits to become one.
@@ -105,6 +106,7 @@ type member struct {
 	addresses *transport.AddressBook
 	transport *transport.Transport
 	door      *doorHost
+	log       *logHost
 	shards    []*shardHost // By shard; nil where this member holds no replica.
 	hosted    []*shardHost
 }

@@ -48,18 +48,26 @@ func (m *member) deliverReport(from uint64, r *wire.Report) {
 	}
 }
 
-func (r receiver) Lend(ctx context.Context, shard uint32, ticket uint64) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
-	h, err := r.hosting(shard)
+func (r receiver) Lend(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
+	h, err := r.hosting(request.Shard)
 	if err != nil {
 		return nil, nil, err
 	}
 	var state io.WriterTo
 	err = h.await(ctx, func(now time.Duration, c *call) {
-		h.shard.Replica().Lend(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
-			if c.claim() {
-				snapshot, state = at, frozen
-				c.done <- nil
+		replica, ticket := h.shard.Replica(), request.Ticket
+		if request.WithTail {
+			ticket = replica.Ticket()
+		}
+		replica.Lend(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
+			if !c.claim() {
+				return
 			}
+			snapshot, state = at, frozen
+			if request.WithTail && frozen != nil {
+				state = stateWithTail{&wire.Tail{Entries: replica.Unapplied()}, frozen}
+			}
+			c.done <- nil
 		})
 	})
 	if err == nil && state == nil {

@@ -46,6 +46,8 @@ type reserves struct {
 	resources []*tampv1.Resource
 	warnings  []string
 	shortage  *wire.Shortage
+	// diskTight says that the log should give back the room that it can do without.
+	diskTight bool
 }
 
 func judgeReserves(gauges []gauge, files uint64) *reserves {
@@ -55,6 +57,7 @@ func judgeReserves(gauges []gauge, files uint64) *reserves {
 		if g.used < g.warn {
 			continue
 		}
+		r.diskTight = r.diskTight || g.name == "disk"
 		r.warnings = append(r.warnings, fmt.Sprintf(
 			`uses %s of %s. The largest tables' ingests are refused from %s, and all from %s. See "Memory or disk runs short" in the runbook`,
 			humanize.IBytes(g.used), g.name, humanize.IBytes(g.large), humanize.IBytes(g.allTables)))

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -26,19 +26,15 @@ type shardHost struct {
 	mailbox   *mailbox
 	standIn   *standIn
 	snapshots logstore.Snapshots
-	// The replica has one write out at a time, and gathers the next meanwhile.
-	writes chan *replica.Write
-	// disk holds the goroutines that must end before the log closes.
+	// disk holds the goroutines that must end before the folder closes.
 	disk sync.WaitGroup
 
 	// loaded is closed once shard is set. Events are posted only after that.
 	loaded chan struct{}
 	// founded is true once this replica has taken part in its group.
-	founded atomic.Bool
-	view    atomic.Pointer[view]
-	detail  atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
-	// writingSince is the node's time when the write under way began, or 0.
-	writingSince      atomic.Int64
+	founded           atomic.Bool
+	view              atomic.Pointer[view]
+	detail            atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	stalledRetentions atomic.Uint64
 
 	// Only the shard's goroutine uses these.
@@ -52,7 +48,7 @@ type shardHost struct {
 func newShardHost(n *Node, m *member, id uint32) *shardHost {
 	h := &shardHost{
 		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
-		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), writes: make(chan *replica.Write, 1), loaded: make(chan struct{}),
+		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
 		stopFetch: func() {},
 	}
 	h.standIn = newStandIn(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
@@ -61,15 +57,11 @@ func newShardHost(n *Node, m *member, id uint32) *shardHost {
 	return h
 }
 
-func (h *shardHost) run() {
+func (h *shardHost) run(boot replica.Boot) {
 	n := h.node
-	var marker *logstore.Marker
-	if n.markers != nil {
-		marker = n.markers.Marker(h.member.genesis.ClusterId, h.member.id, h.id)
-	}
-	log, boot, err := h.boot(marker)
+	boot, err := h.load(boot)
 	if err != nil {
-		n.fail(err)
+		n.fail(fmt.Errorf("shard %d cannot start: %w", h.id, err))
 		return
 	}
 	h.noteState(boot.State)
@@ -79,18 +71,9 @@ func (h *shardHost) run() {
 		Replica: replica.Config{ID: h.member.id, Members: h.members, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
 	}, boot, h)
 	close(h.loaded)
-	h.disk.Go(func() { h.writeLog(log, marker) })
-	h.disk.Go(func() { h.watchLog(log) })
 	h.mailbox.run(n.ctx.Done(), n.now, h)
 	h.standIn.stop()
-
 	h.disk.Wait()
-	if err = log.Close(); marker != nil {
-		err = errors.Join(err, marker.Close())
-	}
-	if err != nil {
-		h.logger.Warn("the log did not close cleanly; nothing acknowledged is lost", "cause", err)
-	}
 }
 
 func (h *shardHost) tick(now time.Duration) {

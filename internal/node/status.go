@@ -85,7 +85,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		}
 		v := h.view.Load()
 		shard := proto.CloneOf(v.status)
-		shard.DiskWaitMs, shard.AgeMs = uint64(h.diskWait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
+		shard.DiskWaitMs, shard.AgeMs = uint64(m.log.wait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
 		shard.StalledRetentions = h.stalledRetentions.Load()
 		status.Shards = append(status.Shards, shard)
 		if status.Settings == nil {

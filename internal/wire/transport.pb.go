@@ -26,19 +26,23 @@ const (
 type Lane int32
 
 const (
-	Lane_LANE_REPLICA Lane = 0
-	Lane_LANE_DOOR    Lane = 1
+	// Level 0 had lanes 0 and 1, and refuses any other. That keeps it from taking entries which it cannot apply.
+	Lane_LANE_UNSPECIFIED Lane = 0
+	Lane_LANE_REPLICA     Lane = 2
+	Lane_LANE_DOOR        Lane = 3
 )
 
 // Enum value maps for Lane.
 var (
 	Lane_name = map[int32]string{
-		0: "LANE_REPLICA",
-		1: "LANE_DOOR",
+		0: "LANE_UNSPECIFIED",
+		2: "LANE_REPLICA",
+		3: "LANE_DOOR",
 	}
 	Lane_value = map[string]int32{
-		"LANE_REPLICA": 0,
-		"LANE_DOOR":    1,
+		"LANE_UNSPECIFIED": 0,
+		"LANE_REPLICA":     2,
+		"LANE_DOOR":        3,
 	}
 )
 
@@ -78,7 +82,9 @@ type Greeting struct {
 	// The caller's latest, if it has ever moved.
 	Move *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	// Random for each start of the calling process.
-	Process       uint64 `protobuf:"fixed64,5,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"fixed64,5,opt,name=process,proto3" json:"process,omitempty"`
+	// The highest that the caller knows.
+	Level         uint32 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +150,13 @@ func (x *Greeting) GetMove() *Move {
 func (x *Greeting) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
+	}
+	return 0
+}
+
+func (x *Greeting) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -300,7 +313,7 @@ func (x *Parcel) GetLane() Lane {
 	if x != nil {
 		return x.Lane
 	}
-	return Lane_LANE_REPLICA
+	return Lane_LANE_UNSPECIFIED
 }
 
 func (x *Parcel) GetShardMessages() []*ShardMessage {
@@ -427,7 +440,9 @@ type CopySnapshotRequest struct {
 	Greeting *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Of a Loan.
-	Ticket        uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// For the preview of an override, which has no ticket. The state is preceded by a Tail, with its length.
+	WithTail      bool `protobuf:"varint,4,opt,name=with_tail,json=withTail,proto3" json:"with_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +498,58 @@ func (x *CopySnapshotRequest) GetTicket() uint64 {
 	return 0
 }
 
+func (x *CopySnapshotRequest) GetWithTail() bool {
+	if x != nil {
+		return x.WithTail
+	}
+	return false
+}
+
+// The entries of a log that are not yet applied, as the state machine would get them.
+type Tail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tail) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -494,7 +561,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	mi := &file_internal_wire_transport_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +573,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[7]
+	mi := &file_internal_wire_transport_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +586,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -545,7 +612,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_transport_proto_msgTypes[8]
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +624,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[8]
+	mi := &file_internal_wire_transport_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +637,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinRequest) GetName() string {
@@ -594,7 +661,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	mi := &file_internal_wire_transport_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +673,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[9]
+	mi := &file_internal_wire_transport_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +686,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinResponse) GetGenesis() *v1.Genesis {
@@ -656,14 +723,16 @@ type Identity struct {
 	Genesis *v1.Genesis            `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The latest that this member knows of, its own included.
-	Moves         []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	// What the folder may hold. A release refuses a folder above its own level.
+	Level         uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_transport_proto_msgTypes[10]
+	mi := &file_internal_wire_transport_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +744,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[10]
+	mi := &file_internal_wire_transport_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +757,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetGenesis() *v1.Genesis {
@@ -712,6 +781,13 @@ func (x *Identity) GetMoves() []*Move {
 	return nil
 }
 
+func (x *Identity) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // Says that a member is no longer at its address in the genesis.
 type Move struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +801,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_wire_transport_proto_msgTypes[11]
+	mi := &file_internal_wire_transport_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +813,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[11]
+	mi := &file_internal_wire_transport_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +826,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetMember() uint64 {
@@ -778,14 +854,15 @@ var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x8c\x01\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa2\x01\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12#\n" +
 	"\x04move\x18\x04 \x01(\v2\x0f.tamp.wire.MoveR\x04move\x12\x18\n" +
-	"\aprocess\x18\x05 \x01(\x06R\aprocess\"\x11\n" +
+	"\aprocess\x18\x05 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\"\x11\n" +
 	"\x0fIdentifyRequest\"P\n" +
 	"\aProcess\x12\x1d\n" +
 	"\n" +
@@ -802,11 +879,14 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +
 	"\aReceipt\x12%\n" +
-	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"t\n" +
+	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\x91\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\"L\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1b\n" +
+	"\twith_tail\x18\x04 \x01(\bR\bwithTail\" \n" +
+	"\x04Tail\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"L\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"!\n" +
@@ -816,18 +896,20 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
-	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"m\n" +
+	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\x83\x01\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"P\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\rR\x05level\"P\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number*'\n" +
-	"\x04Lane\x12\x10\n" +
-	"\fLANE_REPLICA\x10\x00\x12\r\n" +
-	"\tLANE_DOOR\x10\x012\xf3\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number*C\n" +
+	"\x04Lane\x12\x14\n" +
+	"\x10LANE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fLANE_REPLICA\x10\x02\x12\r\n" +
+	"\tLANE_DOOR\x10\x03\"\x04\b\x01\x10\x012\xf3\x01\n" +
 	"\x04Peer\x122\n" +
 	"\x05Carry\x12\x11.tamp.wire.Parcel\x1a\x12.tamp.wire.Receipt(\x010\x01\x12B\n" +
 	"\fCopySnapshot\x12\x1e.tamp.wire.CopySnapshotRequest\x1a\x10.tamp.wire.Chunk0\x01\x127\n" +
@@ -847,7 +929,7 @@ func file_internal_wire_transport_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_transport_proto_goTypes = []any{
 	(Lane)(0),                   // 0: tamp.wire.Lane
 	(*Greeting)(nil),            // 1: tamp.wire.Greeting
@@ -857,39 +939,40 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*ShardMessage)(nil),        // 5: tamp.wire.ShardMessage
 	(*Receipt)(nil),             // 6: tamp.wire.Receipt
 	(*CopySnapshotRequest)(nil), // 7: tamp.wire.CopySnapshotRequest
-	(*Chunk)(nil),               // 8: tamp.wire.Chunk
-	(*JoinRequest)(nil),         // 9: tamp.wire.JoinRequest
-	(*JoinResponse)(nil),        // 10: tamp.wire.JoinResponse
-	(*Identity)(nil),            // 11: tamp.wire.Identity
-	(*Move)(nil),                // 12: tamp.wire.Move
-	(*Forward)(nil),             // 13: tamp.wire.Forward
-	(*Report)(nil),              // 14: tamp.wire.Report
-	(*ReplicaMessage)(nil),      // 15: tamp.wire.ReplicaMessage
-	(*Snapshot)(nil),            // 16: tamp.wire.Snapshot
-	(*v1.Genesis)(nil),          // 17: tamp.v1.Genesis
+	(*Tail)(nil),                // 8: tamp.wire.Tail
+	(*Chunk)(nil),               // 9: tamp.wire.Chunk
+	(*JoinRequest)(nil),         // 10: tamp.wire.JoinRequest
+	(*JoinResponse)(nil),        // 11: tamp.wire.JoinResponse
+	(*Identity)(nil),            // 12: tamp.wire.Identity
+	(*Move)(nil),                // 13: tamp.wire.Move
+	(*Forward)(nil),             // 14: tamp.wire.Forward
+	(*Report)(nil),              // 15: tamp.wire.Report
+	(*ReplicaMessage)(nil),      // 16: tamp.wire.ReplicaMessage
+	(*Snapshot)(nil),            // 17: tamp.wire.Snapshot
+	(*v1.Genesis)(nil),          // 18: tamp.v1.Genesis
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
-	12, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
+	13, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
 	1,  // 1: tamp.wire.Parcel.greeting:type_name -> tamp.wire.Greeting
 	0,  // 2: tamp.wire.Parcel.lane:type_name -> tamp.wire.Lane
 	5,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
-	13, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
-	14, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
-	15, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
-	12, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
+	14, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
+	15, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
+	16, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
+	13, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
 	1,  // 8: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	16, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
-	17, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	12, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	17, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	12, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	17, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
+	18, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	13, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	18, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	13, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
 	4,  // 14: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
 	7,  // 15: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	9,  // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	10, // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
 	2,  // 17: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
 	6,  // 18: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	8,  // 19: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	10, // 20: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	9,  // 19: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 20: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
 	3,  // 21: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
 	18, // [18:22] is the sub-list for method output_type
 	14, // [14:18] is the sub-list for method input_type
@@ -911,7 +994,7 @@ func file_internal_wire_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_transport_proto_rawDesc), len(file_internal_wire_transport_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -89,21 +89,15 @@ func (c *Census) Proof() (Proof, bool) {
 		// A majority of the others has an entry newer than this life, and refuses the earlier lives.
 		return barrier, true
 	default:
-		return best, c.trusting && c.trustworthy()
+		return best, c.trusting && c.Trustworthy()
 	}
 }
 
-// Trust makes the replies so far count as a proof, on an operator's word. It reports false if they are too few.
-func (c *Census) Trust() bool {
-	if !c.trustworthy() {
-		return false
-	}
-	c.trusting = true
-	return true
-}
+// Trust makes the replies count as a proof, on an operator's word, as long as they are Trustworthy.
+func (c *Census) Trust() { c.trusting = true }
 
-// trustworthy reports whether an override has enough to go on.
-func (c *Census) trustworthy() bool {
+// Trustworthy reports whether an override has enough to go on.
+func (c *Census) Trustworthy() bool {
 	held := c.holding()
 	return held >= c.majority() || c.complete() && held > 0
 }
@@ -119,7 +113,7 @@ func (c *Census) Explain(name func(member uint64) string) string {
 		them = "it"
 	}
 	switch {
-	case !c.complete() && c.trustworthy():
+	case !c.complete() && c.Trustworthy():
 		return fmt.Sprintf("no reply from %s. Start %s; only if that can never be done, override, "+
 			"which trusts the disks that replied and may lose acknowledged changes", missing, them)
 	case !c.complete():

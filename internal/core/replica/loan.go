@@ -17,11 +17,11 @@ type borrower struct {
 }
 
 func (r *Replica) loan() *wire.Loan {
-	return &wire.Loan{Ticket: r.ticket(), Index: r.applier.index}
+	return &wire.Loan{Ticket: r.Ticket(), Index: r.applier.index}
 }
 
-// ticket keeps a late copy from getting the state of another era than the one that the borrower was told of.
-func (r *Replica) ticket() uint64 { return r.disk.boot ^ r.log.term }
+// Ticket is what Lend needs now. It keeps a late copy from getting the state of another era than the one that the borrower was told of.
+func (r *Replica) Ticket() uint64 { return r.disk.boot ^ r.log.term }
 
 // Lend calls done, from Apply, with the frozen state and its place in the log. Both are nil if the ticket is out of date.
 func (r *Replica) Lend(_ time.Duration, ticket uint64, done func(*wire.Snapshot, io.WriterTo)) {
@@ -32,7 +32,7 @@ func (r *Replica) Lend(_ time.Duration, ticket uint64, done func(*wire.Snapshot,
 func (r *Replica) lend() bool {
 	s := &r.snapshots
 	s.borrowers = slices.DeleteFunc(s.borrowers, func(b borrower) bool {
-		if b.ticket != r.ticket() {
+		if b.ticket != r.Ticket() {
 			b.done(nil, nil)
 			return true
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,12 +19,10 @@ import (
 // It moves the term into a new era. No leader of that era lets its machine lead before an override
 // entry is in the log, and no follower goes on before checking that what it applied is still there.
 func (r *Replica) Override(_ time.Duration) error {
-	if r.census == nil || r.copying != nil {
-		return nil
+	if donor, err := r.OverrideDonor(); donor == 0 {
+		return err
 	}
-	if !r.census.Trust() {
-		return errors.New("cannot override: " + r.census.Explain(r.name))
-	}
+	r.census.Trust()
 	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.cfg.ID
 	r.disk.dirty = true
 	for _, p := range r.peers {
@@ -33,6 +32,29 @@ func (r *Replica) Override(_ time.Duration) error {
 	}
 	r.copyIfProven()
 	return nil
+}
+
+// OverrideDonor returns the member whose log an override would take now, or 0 if this replica is not
+// waiting. It fails if the disks that have replied are too few.
+func (r *Replica) OverrideDonor() (uint64, error) {
+	if r.census == nil || r.copying != nil {
+		return 0, nil
+	}
+	if !r.census.Trustworthy() {
+		return 0, errors.New("cannot override: " + r.census.Explain(r.name))
+	}
+	best, _ := r.census.Proof()
+	return best.Donor, nil
+}
+
+// Unapplied returns what the machine would be given if the rest of the log committed.
+func (r *Replica) Unapplied() (entries [][]byte) {
+	for _, e := range r.log.after(r.applier.index, math.MaxUint64) {
+		if data := e.GetData(); len(data) > 0 {
+			entries = append(entries, data[1:])
+		}
+	}
+	return entries
 }
 
 // alignment checks this member's last committed entry against a leader of a later era.

@@ -25,7 +25,9 @@ type snapshots struct {
 	saving   *wire.Snapshot
 	unwanted bool
 	saved    uint64
-	fetch    *fetch
+	// requested says that the driver wants one, however little the log has grown.
+	requested bool
+	fetch     *fetch
 	// borrowers wait for the state to be frozen.
 	borrowers []borrower
 }
@@ -44,14 +46,20 @@ func (r *Replica) saveSnapshotIfDue() {
 	gap := max(r.cfg.SnapshotFloor, min(l.snapshot.GetBytes()/2, maxSnapshotGap))
 	gap += gap * uint64(r.self) / uint64(2*len(r.cfg.Members))
 	grown := l.bytesThrough(r.applier.index) - l.bytesThrough(l.snapshot.GetIndex())
+	if s.requested {
+		gap = 1
+	}
 	if s.saving != nil || grown < gap {
 		return
 	}
 	if snapshot, state := r.freeze(); state != nil {
-		s.saving, s.unwanted, snapshot.File = snapshot, false, r.newFile()
+		s.saving, s.unwanted, s.requested, snapshot.File = snapshot, false, false, r.newFile()
 		r.chores = append(r.chores, func() { r.env.SaveSnapshot(snapshot.GetFile(), state) })
 	}
 }
+
+// SaveSnapshotSoon asks for a snapshot, so that the driver can free the stored log. One that is under way will do.
+func (r *Replica) SaveSnapshotSoon() { r.snapshots.requested = r.snapshots.saving == nil }
 
 // freeze returns the machine's state and its place in the log. The state is nil until the machine is ready.
 func (r *Replica) freeze() (*wire.Snapshot, io.WriterTo) {

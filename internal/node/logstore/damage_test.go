@@ -2,9 +2,8 @@ package logstore
 
 import (
 	"errors"
-	"math"
-	"math/rand/v2"
-	"path/filepath"
+	"path"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,54 +11,74 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Such damage once passed the boot, and stopped the node when Pebble came to rewrite the table.
-func TestDamageAmongDroppedEntriesIsFoundAtBoot(t *testing.T) {
-	const dir, entries, dropped = "/data/shard-0/log", 40, 30
-	disk := vfs.NewCrashableMem()
-	log := openLog(t, folderOn(disk))
-	for index := uint64(1); index <= entries; index++ {
-		must(t, log.Write(appendWrite(index, make([]byte, 2000))))
+// After a clean stop, no damage passes. After a crash, only damage to the log's very end does: it reads as an
+// earlier state, which the sync marker or the other replicas show.
+func TestDamageIsNeverTakenForATornWrite(t *testing.T) {
+	m, disk := newModel(1), vfs.NewCrashableMem()
+	log := mustOpen(t, folderOn(disk))
+	beforeLast := m.boots
+	for i := 0; i < 100 || log.lastSegment().Bytes < smallLog.SegmentBytes/2; i++ {
+		beforeLast = m.boots
+		must(t, log.Write(m.next()...))
 	}
-	must(t, log.db.Flush())
-	last := appendWrite(entries+1, nil)
-	last.DropThrough, last.State.Snapshot = dropped, &wire.Snapshot{File: 1, Index: dropped}
-	must(t, errors.Join(log.Write(last), log.Close()))
-
-	names, err := disk.List(dir)
+	crashed, head := disk.CrashClone(vfs.CrashCloneCfg{}), segmentName(log.lastSegment().File)
+	must(t, log.Close())
+	names, err := disk.List("/data/log")
 	must(t, err)
-	found := 0
-	for _, name := range names {
-		if filepath.Ext(name) != ".sst" {
-			continue
-		}
-		path := filepath.Join(dir, name)
-		// The steps shorten towards the end, where a table's small blocks are.
-		for back := 1; back <= len(readFile(t, disk, path)); back += 1 + back/4 {
-			damaged := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
-			data := readFile(t, damaged, path)
-			data[len(data)-back] ^= 1
-			writeFile(t, damaged, path, data)
-			log, _, err := folderOn(damaged).OpenLog(0)
-			if errors.Is(err, ErrCorrupt) {
-				found++
-				continue
+	slices.Sort(names)
+	detected := 0
+	for _, whole := range []*vfs.MemFS{disk, crashed} {
+		for _, name := range names {
+			file := path.Join("/data/log", name)
+			for trial := range 40 {
+				damaged, data := whole.CrashClone(vfs.CrashCloneCfg{}), readFile(t, whole, file)
+				cutShort := trial > 0 && trial < 5
+				switch {
+				case trial == 0:
+					must(t, damaged.Remove(file))
+				case cutShort:
+					writeFile(t, damaged, file, data[:m.random.IntN(len(data))])
+				default:
+					data[m.random.IntN(len(data))] ^= 1 << m.random.IntN(8)
+					writeFile(t, damaged, file, data)
+				}
+				switch got, err := readLog(folderOn(damaged)); {
+				case errors.Is(err, ErrCorrupt):
+					detected++
+				case err == nil && sameBoots(got, m.boots):
+				case err == nil && whole == crashed && name == head && (cutShort || sameBoots(got, beforeLast)):
+				default:
+					t.Errorf("%s, trial %d: read another state; error %v", name, trial, err)
+				}
 			}
-			must(t, err)
-			rewritten := make(chan error, 1)
-			go func() {
-				rewritten <- log.db.Compact(t.Context(), key(0, entryRecord), key(math.MaxUint64, stateRecord), false)
-			}()
-			select {
-			case err = <-rewritten:
-			case err = <-log.Faults():
-			}
-			if err != nil {
-				t.Fatalf("damage %d bytes before the end of %s passed the boot, and then: %v", back, name, err)
-			}
-			must(t, log.Close())
 		}
 	}
-	if found == 0 {
-		t.Error("no damage was found")
+	if detected == 0 {
+		t.Error("no damage was detected")
 	}
+}
+
+// FuzzSegment reads any bytes as a segment, and as the payload of a record with a good checksum.
+func FuzzSegment(f *testing.F) {
+	const salt = 0x0123456789abcdef
+	w := appendWrite(0, 1, []byte("entry"))
+	record := &wire.LogRecord{Number: 1, Writes: []*wire.ShardWrite{{Entries: w.Entries, State: w.State}}}
+	data, size, err := encodeRecord(nil, salt, 0, record)
+	must(f, err)
+	f.Add(data[:size+3], size, false)
+	f.Add(data[:size], size, true)
+	f.Add(data[recordHeadBytes:size], uint64(0), false)
+	f.Fuzz(func(t *testing.T, data []byte, bytes uint64, sealed bool) {
+		log := &Log{cfg: smallLog, shards: make([]stored, testShards), writer: &wire.LogWriter{}}
+		s := &wire.Segment{Salt: salt, Sealed: sealed, Bytes: bytes}
+		end, err := scanSegment(data, s, func(r *wire.LogRecord) error { return log.apply(r, s) })
+		if err != nil && !errors.Is(err, ErrCorrupt) || err == nil && (end > uint64(len(data)) || sealed && end != bytes) {
+			t.Errorf("the records end at %d; error %v", end, err)
+		}
+		if record := (&wire.LogRecord{}); record.UnmarshalVT(data) == nil && log.apply(record, s) == nil {
+			for i := range log.shards {
+				_, _ = log.shards[i].check(), log.shards[i].committedBytes()
+			}
+		}
+	})
 }

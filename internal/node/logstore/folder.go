@@ -1,12 +1,17 @@
-// Package logstore keeps a member's data folder: who it is, and each shard's log and snapshots.
+// Package logstore keeps a member's data folder: who it is, one log for all its shards, and their snapshots.
 //
 //	LOCK
-//	member
-//	shard-N/log/           a Pebble store
+//	member                 the cluster, this member and the folder's level
+//	log/index              the segments in use, in order
+//	log/N.segment          checksummed records, in files that are reused
 //	shard-N/FILE.snapshot
-//	shard-N.corrupt/       the last copy that was set aside
+//	*.corrupt/             the last log or shard that was set aside
 //
 // The sync marker lives outside the folder, in memory-backed storage.
+//
+// Whatever a call has reported as done survives a power cut. A boot either finds all of that, or reports
+// ErrCorrupt. The one exception is the loss of the log's very end after a crash: that looks like a write
+// which never finished, and so like an older disk, which the sync marker or the other replicas show.
 package logstore
 
 import (
@@ -15,9 +20,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -48,12 +55,12 @@ func Open(fs vfs.FS, dir string) (*Folder, error) {
 	return &Folder{fs: fs, dir: dir, lock: lock}, nil
 }
 
-// Close unlocks the folder. Close its logs first.
+// Close unlocks the folder. Close its log first.
 func (f *Folder) Close() error { return f.lock.Close() }
 
 // Identity returns the member to which the folder belongs, or nil if it is empty.
 func (f *Folder) Identity() (*wire.Identity, error) {
-	path := f.fs.PathJoin(f.dir, memberName)
+	path := f.path(memberName)
 	file, err := f.fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, f.checkEmpty()
@@ -67,6 +74,9 @@ func (f *Folder) Identity() (*wire.Identity, error) {
 		data, err := io.ReadAll(r)
 		return errors.Join(err, identity.UnmarshalVT(data))
 	})
+	if err == nil && identity.Level > wire.Level {
+		err = fmt.Errorf("level %d is past level %d: %w", identity.Level, wire.Level, ErrNewerFormat)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
@@ -75,46 +85,36 @@ func (f *Folder) Identity() (*wire.Identity, error) {
 
 // checkEmpty tells a lost member file from one that an interrupted Adopt never put in place.
 func (f *Folder) checkEmpty() error {
-	shards, err := f.shardDirs()
-	if err != nil || len(shards) == 0 {
+	dirs, err := f.dataDirs()
+	if err != nil || len(dirs) == 0 {
 		return err
 	}
-	if _, err = f.fs.Stat(f.fs.PathJoin(f.dir, memberName+partialSuffix)); errors.Is(err, os.ErrNotExist) {
-		return corrupt("%s holds shards but no %s file", f.dir, memberName)
+	if _, err = f.fs.Stat(f.path(memberName + partialSuffix)); errors.Is(err, os.ErrNotExist) {
+		return corrupt("%s holds data but no %s file", f.dir, memberName)
 	}
 	return err
 }
 
-func (f *Folder) shardDirs() ([]string, error) {
+// dataDirs returns the folders of the log and of the shards.
+func (f *Folder) dataDirs() ([]string, error) {
 	names, err := f.fs.List(f.dir)
 	var dirs []string
 	for _, name := range names {
-		if strings.HasPrefix(name, shardPrefix) && !strings.HasSuffix(name, corruptSuffix) {
-			dirs = append(dirs, f.fs.PathJoin(f.dir, name))
+		if name == logName || strings.HasPrefix(name, shardPrefix) && !strings.HasSuffix(name, corruptSuffix) {
+			dirs = append(dirs, f.path(name))
 		}
 	}
 	return dirs, err
 }
 
-// Adopt gives a folder without a readable identity to a member. Any shards in it are set aside.
+// Adopt gives a folder without a readable identity to a member. Any data in it is set aside.
 // The identity takes effect only after prepare has succeeded.
 func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
-	shards, err := f.shardDirs()
-	if err != nil {
+	if _, err := f.SetAllAside(); err != nil {
 		return err
 	}
-	for _, dir := range shards {
-		if err := f.setAside(dir); err != nil {
-			return err
-		}
-	}
-	data, err := identity.MarshalVT()
-	if err != nil {
-		return err
-	}
-	path := f.fs.PathJoin(f.dir, memberName)
-	err = writeSynced(f.fs, path+partialSuffix, func(w io.Writer) error { return WriteFramed(w, memberMagic, bytes.NewReader(data)) })
-	if err != nil {
+	path := f.path(memberName)
+	if err := writeSynced(f.fs, path+partialSuffix, identityWriter(identity)); err != nil {
 		return err
 	}
 	if err := syncDir(f.fs, f.dir); err != nil {
@@ -128,29 +128,64 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 
 // UpdateIdentity replaces the identity of a folder that has one, atomically.
 func (f *Folder) UpdateIdentity(identity *wire.Identity) error {
-	data, err := identity.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return writeAtomically(f.fs, f.fs.PathJoin(f.dir, memberName), func(w io.Writer) error {
-		return WriteFramed(w, memberMagic, bytes.NewReader(data))
-	})
+	return writeAtomically(f.fs, f.path(memberName), identityWriter(identity))
 }
 
-// SetAside moves a closed shard's files out of the way, and returns where to.
-// They replace any that were set aside before.
+// identityWriter stores an identity at this release's level.
+func identityWriter(identity *wire.Identity) func(io.Writer) error {
+	return func(w io.Writer) error {
+		raised := proto.CloneOf(identity)
+		raised.Level = wire.Level
+		data, err := raised.MarshalVT()
+		if err != nil {
+			return err
+		}
+		return WriteFramed(w, memberMagic, bytes.NewReader(data))
+	}
+}
+
+// SetAside moves a shard's snapshots out of the way, and returns where to. They replace any that were set aside before.
 func (f *Folder) SetAside(shard uint32) (string, error) {
 	dir := f.shardDir(shard)
 	return dir + corruptSuffix, f.setAside(dir)
 }
 
+// SetAllAside is SetAside for the log, which must be closed, and for every shard. It returns where the log goes.
+func (f *Folder) SetAllAside() (string, error) {
+	dirs, err := f.dataDirs()
+	for _, dir := range dirs {
+		err = errors.Join(err, f.setAside(dir))
+	}
+	return f.path(logName) + corruptSuffix, err
+}
+
 func (f *Folder) setAside(dir string) error {
+	if exists, err := f.exists(dir); !exists {
+		return err
+	}
 	if err := f.fs.RemoveAll(dir + corruptSuffix); err != nil {
 		return err
 	}
 	return rename(f.fs, dir, dir+corruptSuffix)
 }
 
-func (f *Folder) shardDir(shard uint32) string {
-	return f.fs.PathJoin(f.dir, fmt.Sprint(shardPrefix, shard))
+func (f *Folder) exists(path string) (bool, error) {
+	_, err := f.fs.Stat(path)
+	return err == nil, unlessMissing(err)
+}
+
+func (f *Folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f *Folder) shardDir(shard uint32) string { return f.path(fmt.Sprint(shardPrefix, shard)) }
+
+// realPath is the same however the folder was named. It is the name itself on a test's file system.
+func (f *Folder) realPath() string {
+	path, err := filepath.Abs(f.dir)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return f.dir
+	}
+	return path
 }

@@ -25,8 +25,8 @@ func TestOneNodeAtATimeHoldsAFolder(t *testing.T) {
 }
 
 func birth(t *testing.T, f *Folder) error {
-	log := openLog(t, f)
-	return errors.Join(log.Write(replica.Birth()), log.Close())
+	log := mustOpen(t, f)
+	return errors.Join(log.Write(Write{0, replica.Birth()}), log.Close())
 }
 
 func TestInitCutShortLeavesAnEmptyFolder(t *testing.T) {
@@ -66,9 +66,17 @@ func TestLostOrDamagedMemberFileIsCorruption(t *testing.T) {
 		t.Errorf("a failed preparation gave %v", err)
 	}
 	must(t, f.Adopt(&wire.Identity{Id: 3}, func() error { return nil }))
-	if boot, err := readLog(f); boot.State != nil || err != nil {
-		t.Errorf("inherited %v, %v", boot.State, err)
+	if boots, err := readLog(f); err != nil || boots[0].State != nil {
+		t.Errorf("inherited %v, %v", boots, err)
 	}
-	_, err = disk.Stat("/data/shard-0.corrupt/log")
+	_, err = disk.Stat("/data/log.corrupt/index")
 	must(t, err)
+}
+
+func TestAFolderOfAHigherLevelIsRefusedAndNotCalledCorrupt(t *testing.T) {
+	disk := vfs.NewMem()
+	writeMember(t, disk, &wire.Identity{Id: 1, Level: wire.Level + 1})
+	if _, err := folderOn(disk).Identity(); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("got %v", err)
+	}
 }

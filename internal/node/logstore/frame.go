@@ -16,7 +16,8 @@ import (
 // Each checksum is a CRC-32C that continues from the one before, so blocks cannot change places.
 // The header has its own, so that damage to the version is not taken for a newer format.
 const (
-	formatVersion  = 1
+	// Version 2 has the framing of version 1. It keeps a release of level 0 from reading what is inside.
+	formatVersion  = 2
 	magicBytes     = 8
 	headerBytes    = magicBytes + 8
 	blockHeadBytes = 8

@@ -1,172 +1,355 @@
 package logstore
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// The log's records, with big-endian numbers:
-//
-//	index uint64, 0  ->  term uint64, data
-//	index uint64, 1  ->  format version uint32, DiskState
-//
-// Each write puts its state right after the last entry, and the last state counts. So keys only rise,
-// and Pebble's tables do not overlap. A fixed key would be in every table, and have them all rewritten.
 const (
-	entryRecord = 0
-	stateRecord = 1
-	keyBytes    = 9
+	logName    = "log"
+	indexName  = "index"
+	indexMagic = "TAMPINDX"
+
+	// Starting a segment costs a few syncs, so they are large unless the disk is small.
+	maxSegmentBytes = 16 << 20
+	segmentsPerDisk = 64
+	// The index remembers this many of the processes that wrote to the log.
+	rememberedWriters = 256
+	// A larger buffer, as after a replica's recovery, is not kept for the next write.
+	maxKeptBufferBytes = 8 << 20
 )
 
-func key(index uint64, record byte) []byte {
-	return append(binary.BigEndian.AppendUint64(make([]byte, 0, keyBytes), index), record)
+// LogConfig describes a node's log.
+type LogConfig struct {
+	// Shards is the number in the cluster.
+	Shards uint32
+	// Marker, unless nil, is read at the start and set after each sync. The log closes it.
+	Marker *Marker
+	// SegmentBytes is the size at which a segment is full. Zero suits it to the disk.
+	SegmentBytes uint64
 }
 
-// Log is one shard's entries and state. One goroutine at a time may write to it.
+// A Write is a replica's write, with its shard.
+type Write struct {
+	Shard uint32
+	*replica.Write
+}
+
+// Log holds the entries and states of all the replicas of a node, so that one sync serves them all.
+// Its methods are safe for concurrent use.
+//
+// The index file lists the segments in use. It is replaced before a segment gets its first record, and
+// before a file is reused or removed. So every listed file must exist, and no other file is ever read.
 type Log struct {
-	db     *pebble.DB
-	faults chan error
-	// The index under which the last state is stored. No entry lies past it.
-	end uint64
-	// After a failed sync nothing is known of the disk, so every later write fails too.
+	fs  vfs.FS
+	dir string
+	cfg LogConfig
+
+	mu     sync.Mutex
+	index  *wire.LogIndex
+	shards []stored
+	// spares are the files that the index does not list.
+	spares   []uint64
+	lastFile uint64
+	// head is the open file of the last segment. It is nil until the first write, since a boot starts a new segment.
+	head   vfs.File
+	writer *wire.LogWriter // This process, and the last record so far.
+	syncs  []*wire.SyncMarker
+	buffer []byte
+	// After a failed write nothing is known of the disk, so every later write fails too.
 	failed error
 }
 
-// OpenLog opens a shard's log, making an empty one if there is none, and returns its state and entries.
-func (f *Folder) OpenLog(shard uint32) (*Log, replica.Boot, error) {
-	dir := f.fs.PathJoin(f.shardDir(shard), "log")
-	if err := makeDir(f.fs, dir); err != nil {
-		return nil, replica.Boot{}, err
-	}
-	names, err := f.fs.List(dir)
-	if err != nil {
-		return nil, replica.Boot{}, err
-	}
-	l := &Log{faults: make(chan error, 1)}
-	options := pebbleOptions(f.fs, l.faults)
-	// If its manifest is lost, Pebble would start afresh and delete the tables as garbage.
-	options.ErrorIfNotExists = len(names) > 0
-	if l.db, err = pebble.Open(dir, options); err != nil {
-		return nil, replica.Boot{}, fmt.Errorf("open %s: %w", dir, classify(err))
-	}
-	boot, err := l.read()
-	if err != nil {
-		_ = l.db.Close() // The first error is the cause.
-		return nil, replica.Boot{}, fmt.Errorf("read %s: %w", dir, err)
-	}
-	return l, boot, nil
+// OpenLog reads the log, and returns each shard's state, entries and sync marker. It changes nothing on
+// the disk. A folder without a log has an empty one.
+func (f *Folder) OpenLog(cfg LogConfig) (*Log, []replica.Boot, error) {
+	return openLog(f.fs, f.path(logName), cfg)
 }
 
-func (l *Log) read() (boot replica.Boot, err error) {
-	// An iterator skips dropped entries. Damage among them would stop the node later, when their table is rewritten.
-	if err := l.db.CheckLevels(nil); err != nil {
-		return boot, classify(err)
+func openLog(fs vfs.FS, dir string, cfg LogConfig) (*Log, []replica.Boot, error) {
+	l := &Log{
+		fs: fs, dir: dir, cfg: cfg, index: &wire.LogIndex{}, shards: make([]stored, cfg.Shards),
+		writer: &wire.LogWriter{Id: rand.Uint64()}, syncs: make([]*wire.SyncMarker, cfg.Shards),
 	}
-	records, err := l.db.NewIter(nil)
-	if err != nil {
-		return boot, classify(err)
-	}
-	defer records.Close()
-	var state []byte
-	for records.First(); records.Valid(); records.Next() {
-		k := records.Key()
-		value, err := records.ValueAndErr()
-		switch {
-		case err != nil:
-			return boot, classify(err)
-		case len(k) == keyBytes && k[8] == entryRecord && len(value) >= 8:
-			boot.Entries = append(boot.Entries, &wire.LogEntry{
-				Index: binary.BigEndian.Uint64(k),
-				Term:  binary.BigEndian.Uint64(value),
-				Data:  append([]byte(nil), value[8:]...),
-			})
-		case len(k) == keyBytes && k[8] == stateRecord && len(value) >= 4:
-			if err := checkVersion(binary.BigEndian.Uint32(value)); err != nil {
-				return boot, err
-			}
-			l.end, state = binary.BigEndian.Uint64(k), append(state[:0], value...)
-		default:
-			return boot, corrupt("record %x is of no known kind", k)
+	if cfg.SegmentBytes == 0 {
+		l.cfg.SegmentBytes = maxSegmentBytes
+		if usage, err := fs.GetDiskUsage(fs.PathDir(dir)); err == nil {
+			l.cfg.SegmentBytes = min(maxSegmentBytes, max(usage.TotalBytes/segmentsPerDisk, pageBytes))
 		}
 	}
-	if err := records.Error(); err != nil {
-		return boot, classify(err)
+	if err := l.readIndex(); err != nil {
+		return nil, nil, fmt.Errorf("read %s: %w", fs.PathJoin(dir, indexName), err)
 	}
-	if state != nil {
-		boot.State = &wire.DiskState{}
-		if err := boot.State.UnmarshalVT(state[4:]); err != nil {
-			return boot, corrupt("decode the state: %w", err)
+	if err := l.readSegments(); err != nil {
+		return nil, nil, err
+	}
+	if err := l.readMarker(); err != nil {
+		return nil, nil, err
+	}
+	boots := make([]replica.Boot, cfg.Shards)
+	for shard := range l.shards {
+		s := &l.shards[shard]
+		if err := s.check(); err != nil {
+			return nil, nil, fmt.Errorf("read shard %d in %s: %w", shard, dir, err)
 		}
+		boots[shard] = replica.Boot{State: s.state, Entries: s.logEntries(), Marker: l.syncs[shard]}
 	}
-	return boot, l.checkEntries(boot)
+	return l, boots, nil
 }
 
-func (l *Log) checkEntries(boot replica.Boot) error {
-	last := boot.State.GetSnapshot().GetIndex()
-	for _, e := range boot.Entries {
-		if last++; e.Index != last {
-			return corrupt("found entry %d where %d belongs", e.Index, last)
+func (l *Log) readIndex() error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return unlessMissing(err)
+	}
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if file, err := strconv.ParseUint(number, 10, 64); isSegment && err == nil {
+			l.spares, l.lastFile = append(l.spares, file), max(l.lastFile, file)
 		}
 	}
-	if len(boot.Entries) > 0 && last != l.end {
-		return corrupt("the entries end at %d, but the state was written after %d", last, l.end)
+	slices.Sort(l.spares)
+	file, err := l.fs.Open(l.fs.PathJoin(l.dir, indexName))
+	switch {
+	case errors.Is(err, os.ErrNotExist) && len(l.spares) > 0:
+		return corrupt("%w", err)
+	case err != nil:
+		return unlessMissing(err)
+	}
+	defer file.Close()
+	err = ReadFramed(file, indexMagic, func(r io.Reader) error {
+		data, err := io.ReadAll(r)
+		return errors.Join(err, l.index.UnmarshalVT(data))
+	})
+	for _, s := range l.index.Segments {
+		l.spares = slices.DeleteFunc(l.spares, func(file uint64) bool { return file == s.File })
+	}
+	return err
+}
+
+func (l *Log) readSegments() error {
+	var data []byte
+	for _, s := range l.index.Segments {
+		var err error
+		if data, err = readSegment(l.fs, l.segmentPath(s.File), data); err == nil {
+			s.Bytes, err = scanSegment(data, s, func(record *wire.LogRecord) error { return l.apply(record, s) })
+		}
+		if err != nil {
+			return fmt.Errorf("read %s: %w", l.segmentPath(s.File), err)
+		}
+	}
+	if writers := l.index.Writers; len(writers) > 0 {
+		writers[len(writers)-1].LastRecord = l.writer.LastRecord
 	}
 	return nil
 }
 
-// Write makes one atomic change and syncs it.
-func (l *Log) Write(w *replica.Write) error {
+func (l *Log) apply(record *wire.LogRecord, in *wire.Segment) error {
+	for _, w := range record.Writes {
+		if w.Shard >= l.cfg.Shards {
+			return corrupt("a record is for shard %d, of %d", w.Shard, l.cfg.Shards)
+		}
+		l.shards[w.Shard].apply(w, in)
+	}
+	l.writer.LastRecord = record.Number
+	return nil
+}
+
+// readMarker leaves out a marker that the disk has outgrown. The disk has then been in use on another
+// machine since. That marker does not vouch for it, but does not show it to be an old copy either.
+func (l *Log) readMarker() error {
+	if l.cfg.Marker == nil {
+		return nil
+	}
+	writer, syncs, err := l.cfg.Marker.read(l.cfg.Shards)
+	if writer == nil {
+		return err
+	}
+	includesMarked := slices.ContainsFunc(l.index.Writers, func(w *wire.LogWriter) bool {
+		return w.Id == writer.Id && w.LastRecord >= writer.LastRecord
+	})
+	for shard, marker := range syncs {
+		if !includesMarked || recovery.Intact(l.shards[shard].state, marker) {
+			l.syncs[shard] = marker
+		}
+	}
+	return nil
+}
+
+// Write makes the writes as one atomic change, syncs it, and then sets the sync marker.
+func (l *Log) Write(writes ...Write) error {
+	record := &wire.LogRecord{Writes: make([]*wire.ShardWrite, len(writes))}
+	for i, w := range writes {
+		record.Writes[i] = &wire.ShardWrite{
+			Shard: w.Shard, TruncateFrom: w.TruncateFrom, DropThrough: w.DropThrough, Entries: w.Entries, State: w.State,
+		}
+	}
+	return l.change(func() error {
+		if err := l.append(record); err != nil {
+			return err
+		}
+		for _, w := range writes {
+			l.syncs[w.Shard] = w.State.GetMarker()
+		}
+		if l.cfg.Marker == nil {
+			return nil
+		}
+		return l.cfg.Marker.set(l.writer, l.syncs)
+	})
+}
+
+// Forget empties what the log holds of a shard, durably.
+func (l *Log) Forget(shard uint32) error {
+	return l.change(func() error {
+		return l.append(&wire.LogRecord{Writes: []*wire.ShardWrite{{Shard: shard, Whole: true}}})
+	})
+}
+
+func (l *Log) change(step func() error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.failed == nil {
-		l.failed = l.write(w)
+		l.failed = step()
 	}
 	return l.failed
 }
 
-func (l *Log) write(w *replica.Write) error {
-	batch := l.db.NewBatch()
-	truncateFrom := w.TruncateFrom
-	if truncateFrom == 0 && len(w.Entries) > 0 && w.Entries[0].Index <= l.end {
-		truncateFrom = w.Entries[0].Index // No entry is there, but a state is, and it would outrank the new one.
+func (l *Log) append(record *wire.LogRecord) error {
+	if l.head == nil || l.lastSegment().Bytes >= l.cfg.SegmentBytes {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
 	}
-	var err error
-	if truncateFrom != 0 {
-		err = batch.DeleteRange(key(truncateFrom, entryRecord), key(math.MaxUint64, stateRecord), nil)
-		l.end = min(l.end, truncateFrom-1)
-	}
-	if w.DropThrough != 0 {
-		err = errors.Join(err, batch.DeleteRange(key(0, entryRecord), key(w.DropThrough, stateRecord), nil))
-		l.end = max(l.end, w.DropThrough)
-	}
-	for _, e := range w.Entries {
-		op := batch.SetDeferred(keyBytes, 8+len(e.Data))
-		copy(op.Key, key(e.Index, entryRecord))
-		binary.BigEndian.PutUint64(op.Value, e.Term)
-		copy(op.Value[8:], e.Data)
-		err = errors.Join(err, op.Finish())
-		l.end = e.Index
-	}
-	state := make([]byte, 4+w.State.SizeVT())
-	binary.BigEndian.PutUint32(state, formatVersion)
-	_, encodeErr := w.State.MarshalToSizedBufferVT(state[4:])
-	if err = errors.Join(err, encodeErr, batch.Set(key(l.end, stateRecord), state, nil)); err != nil {
+	s := l.lastSegment()
+	record.Number = l.writer.LastRecord + 1
+	data, size, err := encodeRecord(l.buffer, s.Salt, s.Bytes, record)
+	if err != nil {
 		return err
 	}
-	// Commit would hand a failed sync to the logger's Fatalf. These two return it.
-	if err := l.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+	if cap(data) <= maxKeptBufferBytes {
+		l.buffer = data
+	}
+	if _, err := l.head.WriteAt(data, int64(s.Bytes)); err != nil {
 		return err
 	}
-	return errors.Join(batch.SyncWait(), batch.Close())
+	if err := l.head.SyncData(); err != nil {
+		return err
+	}
+	s.Bytes += size
+	return l.apply(record, s)
 }
 
-// Faults delivers the first failure of the log's background work. Writes may hang after one.
-func (l *Log) Faults() <-chan error { return l.faults }
+func (l *Log) lastSegment() *wire.Segment { return l.index.Segments[len(l.index.Segments)-1] }
 
-// Close closes the log. No Write may be running.
-func (l *Log) Close() error { return l.db.Close() }
+// startSegment seals the last segment and begins another, in a spare file if there is one.
+// Syncing a file that does not grow writes no metadata, and is quicker.
+func (l *Log) startSegment() error {
+	if l.head == nil {
+		if err := l.beginWriting(); err != nil {
+			return err
+		}
+	}
+	if err := l.sealHead(); err != nil {
+		return err
+	}
+	l.dropUnneededSegments()
+	next, reused := &wire.Segment{File: l.lastFile + 1, Salt: rand.Uint64()}, len(l.spares) > 0
+	if reused {
+		next.File, l.spares = l.spares[0], l.spares[1:]
+	}
+	head, err := l.fs.OpenReadWrite(l.segmentPath(next.File), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.head, l.lastFile = head, max(l.lastFile, next.File)
+	// Even a spare may have been made by a process that died before it synced the folder.
+	if err := syncDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	l.index.Segments = append(l.index.Segments, next)
+	return l.writeIndex()
+}
+
+// beginWriting precedes the first change that this process makes.
+func (l *Log) beginWriting() error {
+	if len(l.index.Segments) == 0 {
+		// The index comes before any segment, so that segments without one always mean damage.
+		if err := makeDir(l.fs, l.dir); err != nil {
+			return err
+		}
+		if err := l.writeIndex(); err != nil {
+			return err
+		}
+	} else {
+		// If the last process was killed, its last record may have been read from memory, and not yet be on the disk.
+		head, err := l.fs.OpenReadWrite(l.segmentPath(l.lastSegment().File), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		l.head = head
+		if err := head.SyncData(); err != nil {
+			return err
+		}
+	}
+	if err := syncDir(l.fs, l.fs.PathDir(l.dir)); err != nil {
+		return err
+	}
+	l.index.Writers = l.index.Writers[max(0, len(l.index.Writers)-rememberedWriters):]
+	l.index.Writers = append(l.index.Writers, &wire.LogWriter{Id: l.writer.Id})
+	return nil
+}
+
+func (l *Log) sealHead() error {
+	head := l.head
+	if head == nil {
+		return nil
+	}
+	l.head, l.lastSegment().Sealed = nil, true
+	return head.Close()
+}
+
+func (l *Log) writeIndex() error {
+	data, err := l.index.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return writeAtomically(l.fs, l.fs.PathJoin(l.dir, indexName), func(w io.Writer) error {
+		return WriteFramed(w, indexMagic, bytes.NewReader(data))
+	})
+}
+
+func (l *Log) segmentPath(file uint64) string { return l.fs.PathJoin(l.dir, segmentName(file)) }
+
+// Close seals the last segment, so that the next boot finds any damage to it, even in its last record.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var err error
+	switch {
+	case l.head == nil:
+	case l.failed != nil:
+		err = l.head.Close()
+	default:
+		err = errors.Join(l.sealHead(), l.writeIndex())
+	}
+	l.head, l.failed = nil, cmp.Or(l.failed, os.ErrClosed)
+	if l.cfg.Marker != nil {
+		err = errors.Join(err, l.cfg.Marker.close())
+	}
+	return err
+}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -27,50 +29,81 @@ func FindMarkers(parent string) (*Markers, error) {
 	return &Markers{dir: dir, bootID: bootID}, nil
 }
 
-// Marker names the last synced write of one replica. It is for one goroutine at a time.
+// Marker names the last synced write of a node's log, and of each replica in it.
 //
-// Its file holds the file's own name, the kernel's boot id, the SyncMarker's two numbers and a CRC-32C.
+// Its file holds the file's own name, the kernel's boot id, pairs of big-endian numbers and a CRC-32C. The first
+// pair is a LogWriter. Then comes a SyncMarker for each shard, which is zeros if the shard has none.
 type Marker struct {
 	path    string
 	binding []byte
 	file    *os.File
+	buffer  []byte
 }
 
-// Marker returns a replica's marker, which need not exist.
-func (m *Markers) Marker(cluster, member uint64, shard uint32) *Marker {
-	name := fmt.Sprintf("v%d-%016x-%d-%d", formatVersion, cluster, member, shard)
+// ErrMarker marks a failure to set the sync marker, which is not the data disk's fault.
+var ErrMarker = errors.New("the sync marker cannot be written; make room in --marker-dir")
+
+// Marker returns the marker of a member's data folder, which need not exist. It is nil if m is.
+// A copy of the folder at another path has a marker of its own, so it can neither use nor spoil the original's.
+func (m *Markers) Marker(identity *wire.Identity, f *Folder) *Marker {
+	if m == nil {
+		return nil
+	}
+	return m.named(fmt.Sprintf("v%d-%016x-%d-%016x", formatVersion, identity.Genesis.GetClusterId(), identity.Id, xxhash.Sum64String(f.realPath())))
+}
+
+func (m *Markers) named(name string) *Marker {
 	return &Marker{path: filepath.Join(m.dir, name), binding: append([]byte(name), m.bootID...)}
 }
 
-func (m *Marker) encode(value *wire.SyncMarker) []byte {
-	b := append(make([]byte, 0, len(m.binding)+20), m.binding...)
-	b = binary.BigEndian.AppendUint64(b, value.Boot)
-	b = binary.BigEndian.AppendUint64(b, value.Syncs)
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
-}
-
-// Read returns the marker, or nil if there is no intact one of this kernel's boot.
-func (m *Marker) Read() (*wire.SyncMarker, error) {
+// readPairs returns the file's pairs, or nil unless it has that many, is intact and is of this kernel's boot.
+func (m *Marker) readPairs(count int) ([][2]uint64, error) {
 	data, err := os.ReadFile(m.path)
 	if err != nil {
 		return nil, unlessMissing(err)
 	}
-	if numbers, ok := bytes.CutPrefix(data, m.binding); ok && len(numbers) >= 16 {
-		value := &wire.SyncMarker{Boot: binary.BigEndian.Uint64(numbers), Syncs: binary.BigEndian.Uint64(numbers[8:])}
-		if bytes.Equal(data, m.encode(value)) {
-			return value, nil
-		}
+	numbers, bound := bytes.CutPrefix(data, m.binding)
+	if !bound || len(numbers) != 16*count+4 || crc32.Checksum(data[:len(data)-4], castagnoli) != binary.BigEndian.Uint32(data[len(data)-4:]) {
+		return nil, nil
 	}
-	return nil, nil
+	pairs := make([][2]uint64, count)
+	for i := range pairs {
+		pairs[i] = [2]uint64{binary.BigEndian.Uint64(numbers[16*i:]), binary.BigEndian.Uint64(numbers[16*i+8:])}
+	}
+	return pairs, nil
 }
 
-// Set replaces the marker, in one system call that a killed process either made or did not.
-// A nil value removes it.
-func (m *Marker) Set(value *wire.SyncMarker) (err error) {
-	if value == nil {
-		return errors.Join(m.Close(), unlessMissing(os.Remove(m.path)))
+// read returns no writer if there is no marker.
+func (m *Marker) read(shards uint32) (*wire.LogWriter, []*wire.SyncMarker, error) {
+	pairs, err := m.readPairs(1 + int(shards))
+	if pairs == nil {
+		return nil, nil, err
 	}
-	data := m.encode(value)
+	syncs := make([]*wire.SyncMarker, shards)
+	for shard, pair := range pairs[1:] {
+		if pair[1] != 0 {
+			syncs[shard] = &wire.SyncMarker{Boot: pair[0], Syncs: pair[1]}
+		}
+	}
+	return &wire.LogWriter{Id: pairs[0][0], LastRecord: pairs[0][1]}, syncs, nil
+}
+
+// set replaces the marker. It is smaller than a page, so a killed process has either made the write or not.
+func (m *Marker) set(writer *wire.LogWriter, syncs []*wire.SyncMarker) error {
+	b := m.buffer[:0]
+	b = append(b, m.binding...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, writer.Id), writer.LastRecord)
+	for _, s := range syncs {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.GetBoot()), s.GetSyncs())
+	}
+	m.buffer = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	if err := m.write(m.buffer); err != nil {
+		return fmt.Errorf("%w: %w", ErrMarker, err)
+	}
+	return nil
+}
+
+func (m *Marker) write(data []byte) (err error) {
 	if m.file == nil {
 		// The folder may have been cleaned away since the boot.
 		if _, _, err := findMarkerHome(filepath.Dir(filepath.Dir(m.path))); err != nil {
@@ -87,12 +120,13 @@ func (m *Marker) Set(value *wire.SyncMarker) (err error) {
 	return err
 }
 
-// Close leaves the marker in place for the next boot.
-func (m *Marker) Close() error {
+// close leaves the marker in place for the next boot.
+func (m *Marker) close() error {
 	file := m.file
-	if m.file = nil; file == nil {
+	if file == nil {
 		return nil
 	}
+	m.file = nil
 	return file.Close()
 }
 

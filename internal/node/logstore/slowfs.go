@@ -16,30 +16,12 @@ const delayRereadEvery = 100 * time.Millisecond
 // the file at path holds just then. Without such a file, or such a duration, nothing is added.
 func WithSyncDelay(fs vfs.FS, path string) vfs.FS {
 	d := &syncDelay{path: path}
-	return inject(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			d.wait()
 		}
 		return nil
 	}))
-}
-
-// inject is errorfs.Wrap, but also reaches reused files, which that leaves alone. Nearly every sync of the log is of one.
-func inject(fs vfs.FS, injector errorfs.Injector) vfs.FS {
-	return injected{errorfs.Wrap(fs, injector), injector}
-}
-
-type injected struct {
-	vfs.FS
-	injector errorfs.Injector
-}
-
-func (fs injected) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.ReuseForWrite(oldname, newname, category)
-	if err != nil {
-		return nil, err
-	}
-	return errorfs.WrapFile(f, fs.injector), nil
 }
 
 type syncDelay struct {

@@ -27,7 +27,7 @@ type Snapshots struct {
 	dir string
 }
 
-// Snapshots returns the snapshot files of a shard whose log has been opened.
+// Snapshots returns the snapshot files of a shard.
 func (f *Folder) Snapshots(shard uint32) Snapshots {
 	return Snapshots{fs: f.fs, dir: f.shardDir(shard)}
 }
@@ -36,9 +36,16 @@ func (s Snapshots) path(file uint64) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%016x%s", file, snapshotSuffix))
 }
 
+func (s Snapshots) write(file uint64, fill func(io.Writer) error) error {
+	if err := makeDir(s.fs, s.dir); err != nil {
+		return err
+	}
+	return writeAtomically(s.fs, s.path(file), fill)
+}
+
 // Save durably writes a new file and returns its size.
 func (s Snapshots) Save(file uint64, state io.WriterTo) (uint64, error) {
-	if err := writeAtomically(s.fs, s.path(file), func(w io.Writer) error { return SendSnapshot(w, state) }); err != nil {
+	if err := s.write(file, func(w io.Writer) error { return SendSnapshot(w, state) }); err != nil {
 		return 0, err
 	}
 	info, err := s.fs.Stat(s.path(file))
@@ -58,16 +65,16 @@ func (s Snapshots) Load(file uint64, decode Decoder) (any, error) {
 		return nil, err
 	}
 	defer r.Close()
-	state, err := decodeSnapshot(r, decode)
+	state, err := DecodeSnapshot(r, decode)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.path(file), err)
 	}
 	return state, nil
 }
 
-// decodeSnapshot does not count the decoder's refusal of verified bytes as corruption. They are what
+// DecodeSnapshot reads what SendSnapshot wrote. It does not count the decoder's refusal of verified bytes as corruption. They are what
 // was written, perhaps by a newer build, and a peer's copy would be no better.
-func decodeSnapshot(r io.Reader, decode Decoder) (state any, err error) {
+func DecodeSnapshot(r io.Reader, decode Decoder) (state any, err error) {
 	err = ReadFramed(r, snapshotMagic, func(content io.Reader) (err error) {
 		state, err = decode(content)
 		return err
@@ -81,9 +88,9 @@ func SendSnapshot(w io.Writer, state io.WriterTo) error { return WriteFramed(w, 
 // Receive durably stores what another member's SendSnapshot wrote as a new file, and decodes it meanwhile.
 func (s Snapshots) Receive(file uint64, r io.Reader, decode Decoder) (state any, size uint64, err error) {
 	disk := &watchedWriter{}
-	err = writeAtomically(s.fs, s.path(file), func(w io.Writer) error {
+	err = s.write(file, func(w io.Writer) error {
 		disk.w = w
-		state, err = decodeSnapshot(io.TeeReader(r, disk), decode)
+		state, err = DecodeSnapshot(io.TeeReader(r, disk), decode)
 		if err != nil && disk.err == nil {
 			return fmt.Errorf("%w: %w", ErrBadSource, err)
 		}
@@ -115,6 +122,7 @@ func (s Snapshots) Delete(file uint64) error { return s.fs.Remove(s.path(file)) 
 // KeepOnly removes every other file, finished or not. Nothing may be saved or received meanwhile.
 func (s Snapshots) KeepOnly(file uint64) error {
 	names, err := s.fs.List(s.dir)
+	err = unlessMissing(err)
 	for _, name := range names {
 		if path := s.fs.PathJoin(s.dir, name); strings.Contains(name, snapshotSuffix) && path != s.path(file) {
 			err = errors.Join(err, s.fs.Remove(path))

@@ -96,7 +96,7 @@ func TestNewerSnapshotIsRefusedAndNotCalledCorrupt(t *testing.T) {
 	file := framed(t, nil)
 	binary.BigEndian.PutUint32(file[magicBytes:], formatVersion+1)
 	binary.BigEndian.PutUint32(file[headerBytes-4:], crc32.Checksum(file[:headerBytes-4], castagnoli))
-	if _, err := decodeSnapshot(bytes.NewReader(file), decodeBytes); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrCorrupt) {
+	if _, err := DecodeSnapshot(bytes.NewReader(file), decodeBytes); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrCorrupt) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -135,7 +135,7 @@ func FuzzFramedFile(f *testing.F) {
 	f.Add(framed(f, nil))
 	f.Add(framed(f, []byte("state")))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		content, err := decodeSnapshot(bytes.NewReader(file), decodeBytes)
+		content, err := DecodeSnapshot(bytes.NewReader(file), decodeBytes)
 		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNewerFormat) {
 			t.Errorf("unclassified error %v", err)
 		}

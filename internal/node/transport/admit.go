@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,3 +114,22 @@ func identify(ctx context.Context, address string, options []grpc.DialOption) (*
 }
 
 func (t *Transport) name(member uint64) string { return t.cfg.Genesis.Members[member-1].Name }
+
+// FindLevel0Peer returns the name and address of a peer that runs a release of level 0, or "" if none is found to.
+func FindLevel0Peer(ctx context.Context, addresses *AddressBook, options []grpc.DialOption) string {
+	found := make([]string, len(addresses.genesis.Members))
+	var asking sync.WaitGroup
+	for i, m := range addresses.genesis.Members {
+		if m.Id == addresses.self {
+			continue
+		}
+		asking.Go(func() {
+			address := addresses.Address(m.Id)
+			if _, err := identify(ctx, address, options); status.Code(err) == codes.Unimplemented {
+				found[i] = fmt.Sprintf("%s at %s", m.Name, address)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(found...)
+}

@@ -23,7 +23,7 @@ const (
 )
 
 // CopySnapshot streams the state that a member lends to consume, over a connection of its own.
-func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32, ticket uint64, consume func(*wire.Snapshot, io.Reader) error) error {
+func (t *Transport) CopySnapshot(ctx context.Context, from uint64, request *wire.CopySnapshotRequest, consume func(*wire.Snapshot, io.Reader) error) error {
 	p := t.peers[from]
 	if p == nil {
 		return fmt.Errorf("member %d is not a peer", from)
@@ -37,7 +37,8 @@ func (t *Transport) CopySnapshot(ctx context.Context, from uint64, shard uint32,
 	defer cancel()
 	stall := time.AfterFunc(copyPatience, cancel)
 	defer stall.Stop()
-	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, &wire.CopySnapshotRequest{Greeting: p.greeting, Shard: shard, Ticket: ticket})
+	request.Greeting = p.greeting
+	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (s *Service) CopySnapshot(request *wire.CopySnapshotRequest, stream wire.Pe
 	if _, err := s.check(stream.Context(), request.Greeting); err != nil {
 		return err
 	}
-	snapshot, write, err := s.receiver.Lend(stream.Context(), request.Shard, request.Ticket)
+	snapshot, write, err := s.receiver.Lend(stream.Context(), request)
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "the donor cannot lend its state: %v", err)
 	}

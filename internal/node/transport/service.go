@@ -19,7 +19,7 @@ type Receiver interface {
 	// Deliver must not block.
 	Deliver(from uint64, parcel *wire.Parcel)
 	// Lend freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
-	Lend(ctx context.Context, shard uint32, ticket uint64) (*wire.Snapshot, func(io.Writer) error, error)
+	Lend(ctx context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error)
 	// Founded reports whether init is known to have reached a member.
 	Founded(member uint64) bool
 }
@@ -67,6 +67,8 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 	case g.To != t.cfg.ID:
 		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
 			t.name(t.cfg.ID))
+	case g.Level == 0:
+		return nil, status.Error(codes.FailedPrecondition, "that node has been upgraded, and cannot work with this release; stop this node, and upgrade it too")
 	case t.peers[g.From] == nil:
 		return nil, status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
 	}

@@ -67,7 +67,7 @@ func New(cfg Config) *Transport {
 			continue
 		}
 		p := &peer{
-			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process},
+			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process, Level: wire.Level},
 			addresses: cfg.Addresses,
 			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		}

@@ -45,8 +45,8 @@ func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	}
 }
 
-func (f *far) Lend(_ context.Context, _ uint32, ticket uint64) (*wire.Snapshot, func(io.Writer) error, error) {
-	if ticket != 1 {
+func (f *far) Lend(_ context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error) {
+	if request.Ticket != 1 {
 		return nil, nil, errors.New("no such ticket")
 	}
 	return &wire.Snapshot{Index: 7}, func(w io.Writer) error {
@@ -192,12 +192,15 @@ func TestStrangersAreRefused(t *testing.T) {
 		nil,
 		{ClusterId: cluster + 1, From: 1, To: 2},
 		{ClusterId: cluster, From: 2, To: 1},
-		{ClusterId: cluster, From: 2, To: 2},
-		{ClusterId: cluster, From: 3, To: 2},
+		{ClusterId: cluster, From: 2, To: 2, Level: wire.Level},
+		{ClusterId: cluster, From: 3, To: 2, Level: wire.Level},
 	} {
 		if _, err := f.greet(t, greeting); status.Code(err) != codes.PermissionDenied {
 			t.Errorf("greeting %v gave %v", greeting, err)
 		}
+	}
+	if _, err := f.greet(t, &wire.Greeting{ClusterId: cluster, From: 1, To: 2}); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("a peer of level 0 got %v", err)
 	}
 	if _, err := Join(t.Context(), f.address, "stranger", nil); status.Code(err) != codes.NotFound {
 		t.Errorf("a stranger's join gave %v", err)
@@ -206,7 +209,7 @@ func TestStrangersAreRefused(t *testing.T) {
 
 func TestNewStreamEndsTheMembersEarlierOne(t *testing.T) {
 	f := startFar(t)
-	greeting := &wire.Greeting{ClusterId: cluster, From: 1, To: 2, Process: 5}
+	greeting := &wire.Greeting{ClusterId: cluster, From: 1, To: 2, Process: 5, Level: wire.Level}
 	f.expect(5)
 	earlier, earlierErr := f.greet(t, greeting)
 	later, laterErr := f.greet(t, greeting)
@@ -234,10 +237,10 @@ func TestSnapshotIsCopiedWholeOrFails(t *testing.T) {
 		copied, err = io.ReadAll(r)
 		return err
 	}
-	if err := near.CopySnapshot(t.Context(), 2, 0, 1, consume); err != nil || !bytes.Equal(copied, f.snapshot) {
+	if err := near.CopySnapshot(t.Context(), 2, &wire.CopySnapshotRequest{Ticket: 1}, consume); err != nil || !bytes.Equal(copied, f.snapshot) {
 		t.Errorf("copied %d of %d bytes, error %v", len(copied), len(f.snapshot), err)
 	}
-	if err := near.CopySnapshot(t.Context(), 2, 0, 2, consume); err == nil {
+	if err := near.CopySnapshot(t.Context(), 2, &wire.CopySnapshotRequest{Ticket: 2}, consume); err == nil {
 		t.Error("copied without a ticket")
 	}
 }

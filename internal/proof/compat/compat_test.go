@@ -131,11 +131,21 @@ func read(t *testing.T, n *node.Node, shard uint32, f func(*catalog.Catalog)) {
 	}
 }
 
-func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
-	log, boot, err := folder.OpenLog(shard)
+// openLog migrates a folder if need be, and opens its log.
+func openLog(t *testing.T, folder *logstore.Folder) (*logstore.Log, []replica.Boot) {
+	identity, err := folder.Identity()
 	must(t, err)
+	_, err = folder.Migrate(identity, nil)
+	must(t, err)
+	log, boots, err := folder.OpenLog(logstore.LogConfig{Shards: identity.Genesis.Shards})
+	must(t, err)
+	return log, boots
+}
+
+func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
+	log, boots := openLog(t, folder)
 	must(t, log.Close())
-	return boot
+	return boots[shard]
 }
 
 // replay returns the state that a shard's snapshot and log make.

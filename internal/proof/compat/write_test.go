@@ -99,8 +99,8 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 // writeLog appends the script's second round. Shard 0 is left as a stop leaves it. Shard 1 is left as a
 // crash does, and its snapshot is one that followed an override.
 func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, backupNumber uint64) *catalog.Catalog {
-	log, boot, err := folder.OpenLog(shard)
-	must(t, err)
+	log, boots := openLog(t, folder)
+	boot := boots[shard]
 	s := &script{t: t, Catalog: replay(t, folder, shard, boot)}
 	s.run("b", 0xa3, backupNumber)
 	w := &replica.Write{State: boot.State}
@@ -119,8 +119,8 @@ func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, 
 		state.Commit++
 		w.Entries = append(w.Entries, &wire.LogEntry{Index: state.Commit, Term: state.Term, Data: append([]byte{kind}, wire.EncodeEntry(entry)...)})
 	}
-	must(t, log.Write(w))
-	dir, unclosed := filepath.Join(data, fmt.Sprint("shard-", shard), "log"), t.TempDir()
+	must(t, log.Write(logstore.Write{Shard: shard, Write: w}))
+	dir, unclosed := filepath.Join(data, "log"), t.TempDir()
 	must(t, os.CopyFS(unclosed, os.DirFS(dir)))
 	must(t, log.Close())
 	if shard == 1 {

@@ -83,14 +83,6 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 	return s.node.Status(), nil
 }
 
-// Override implements tampv1.TampServer.
-func (s *Service) Override(ctx context.Context, _ *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
-	if err := s.node.Override(ctx); err != nil {
-		return nil, statusOfFault(err)
-	}
-	return s.node.Status(), nil
-}
-
 // LogCollected logs the collector's reports on one shard. No client can make this call.
 func (s *Service) LogCollected(ctx context.Context, shard uint32, reports []*wire.Collected) error {
 	calls := make([]door.Call, len(reports))

@@ -1838,9 +1838,11 @@ func (x *ConfigureRequest) GetSettings() *Settings {
 }
 
 type OverrideRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Go on even if the surviving disks name files that the store lacks, are older than a backup, or cannot be compared with the store.
+	SkipStoreCheck bool `protobuf:"varint,1,opt,name=skip_store_check,json=skipStoreCheck,proto3" json:"skip_store_check,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OverrideRequest) Reset() {
@@ -1871,6 +1873,13 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *OverrideRequest) GetSkipStoreCheck() bool {
+	if x != nil {
+		return x.SkipStoreCheck
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2112,8 +2121,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"A\n" +
 	"\x10ConfigureRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"\x11\n" +
-	"\x0fOverrideRequest\"=\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\";\n" +
+	"\x0fOverrideRequest\x12(\n" +
+	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"=\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\"'\n" +

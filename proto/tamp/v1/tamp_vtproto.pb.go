@@ -1734,6 +1734,16 @@ func (m *OverrideRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipStoreCheck {
+		i--
+		if m.SkipStoreCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2513,6 +2523,9 @@ func (m *OverrideRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.SkipStoreCheck {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6466,6 +6479,26 @@ func (m *OverrideRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: OverrideRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipStoreCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipStoreCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// Survivors compares the catalogs that an override would go on from with the store.
+//
+// A disk that was out of its cluster for longer than the delete delay names files that have since been
+// merged and deleted. Going on from it loses their rows for good, because it also remembers that they were
+// committed, and so turns down a writer's replay. A backup's files are kept, so a restore has no such hole.
+type Survivors struct {
+	cluster  uint64
+	settings *tampv1.Settings
+	// The size of each live file that is not yet found, and 0 for every other known path.
+	sizes map[string]uint64
+	// Every catalog has heard of the backups up to this number.
+	heardOf uint64
+}
+
+// NewSurvivors starts with no catalog.
+func NewSurvivors(cluster uint64) *Survivors {
+	return &Survivors{cluster: cluster, sizes: map[string]uint64{}, heardOf: math.MaxUint64}
+}
+
+// Add takes one shard's catalog.
+func (s *Survivors) Add(c *catalog.Catalog) {
+	if s.settings == nil || c.Settings().GetRevision() > s.settings.GetRevision() {
+		s.settings = c.Settings()
+	}
+	s.heardOf = min(s.heardOf, c.Backups().GetLast())
+	for t := range c.TablesAfter(0) {
+		new(Survey).add(t, s.sizes)
+	}
+}
+
+// Objection says why the catalogs should not be used, and what to do instead. It is empty if nothing speaks against them.
+func (s *Survivors) Objection(ctx context.Context) (string, error) {
+	if s.settings.GetStore().GetEndpoint() == "" {
+		return "", nil
+	}
+	v, err := Open(s.settings)
+	if err != nil {
+		return "", err
+	}
+	defer v.Close()
+	backups, err := v.List(ctx)
+	if err != nil {
+		return "", err
+	}
+	advice := "There is no backup to restore instead, so bring a newer disk back if you can"
+	backups = slices.DeleteFunc(backups, func(in Info) bool { return in.ID.Cluster != s.cluster || !in.Complete() })
+	if len(backups) > 0 {
+		newest := backups[len(backups)-1].ID
+		advice = fmt.Sprintf("A restore loses less: empty the data folders, and run \"tamp init --restore %s\"", newest)
+		if newest.Number > s.heardOf {
+			return "the surviving disks are older than the newest backup. " + advice, nil
+		}
+	}
+	missing, err := s.missing(ctx, v)
+	if err != nil || len(missing) == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("the store lacks %d of the files that the surviving disks list as live, such as %s. "+
+		"Their rows would be lost, and a writer's replay of them would be taken for a duplicate. %s", len(missing), missing[0], advice), nil
+}
+
+func (s *Survivors) missing(ctx context.Context, v *Vault) ([]string, error) {
+	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
+		if s.sizes[object.Path] == uint64(object.Bytes) {
+			delete(s.sizes, object.Path)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return v.missing(ctx, s.sizes)
+}

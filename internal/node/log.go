@@ -1,0 +1,158 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const tidyEvery = time.Second
+
+// logHost runs the node's one log. Whatever the replicas hand it during one sync goes into the next.
+type logHost struct {
+	node   *Node
+	member *member
+	// log is set before any shard runs.
+	log  *logstore.Log
+	wake chan struct{}
+
+	mu     sync.Mutex
+	queued []logstore.Write
+
+	// writingSince is the node's time when the write under way began, or 0.
+	writingSince atomic.Int64
+}
+
+// runReplicas reads the log, and then runs it and the shards until the node stops.
+func (h *logHost) runReplicas(identity *wire.Identity) {
+	boots, err := h.open(identity)
+	if err != nil {
+		h.node.fail(fmt.Errorf("this node cannot start: %w", err))
+		return
+	}
+	var shards sync.WaitGroup
+	for _, s := range h.member.hosted {
+		boot := boots[s.id]
+		shards.Go(func() { s.run(boot) })
+	}
+	h.run()
+	shards.Wait()
+	if err := h.log.Close(); err != nil {
+		h.node.cfg.Logger.Warn("the log did not close cleanly; nothing acknowledged is lost", "cause", err)
+	}
+}
+
+// open sets a damaged log aside, if there are other replicas to recover from.
+func (h *logHost) open(identity *wire.Identity) (boots []replica.Boot, err error) {
+	n := h.node
+	cfg := logstore.LogConfig{Shards: identity.Genesis.Shards, Marker: n.markers.Marker(identity, n.folder), SegmentBytes: n.cfg.segmentBytes}
+	h.log, boots, err = n.folder.OpenLog(cfg)
+	if !errors.Is(err, logstore.ErrCorrupt) {
+		return boots, err
+	}
+	if identity.Genesis.Replicas == 1 {
+		return nil, withoutOtherReplica(err)
+	}
+	aside, moveErr := n.folder.SetAllAside()
+	if moveErr != nil {
+		return nil, n.diskFault("set aside a damaged log", errors.Join(err, moveErr))
+	}
+	n.cfg.Logger.Error("the log is damaged; it is set aside, and every shard recovers from its other replicas", "cause", err, "aside", aside)
+	h.log, boots, err = n.folder.OpenLog(cfg)
+	return boots, err
+}
+
+func withoutOtherReplica(damage error) error {
+	return fmt.Errorf("%w; there is no other replica to recover from, so the files are left as they are: restore a backup", damage)
+}
+
+// add queues a write. Each replica has one out at a time, which bounds the queue.
+func (h *logHost) add(w logstore.Write) {
+	h.mu.Lock()
+	h.queued = append(h.queued, w)
+	h.mu.Unlock()
+	signal(h.wake)
+}
+
+func (h *logHost) run() {
+	tidy := time.NewTicker(tidyEvery)
+	defer tidy.Stop()
+	var batch []logstore.Write
+	for {
+		var err error
+		select {
+		case <-h.node.ctx.Done():
+			return
+		case <-tidy.C:
+			err = h.timed(h.tidy)
+		case <-h.wake:
+			h.mu.Lock()
+			batch, h.queued = h.queued, batch[:0]
+			h.mu.Unlock()
+			err = h.timed(func() error { return h.write(batch) })
+			clear(batch)
+		}
+		switch {
+		case errors.Is(err, logstore.ErrMarker):
+			h.node.fail(fmt.Errorf("stopping, because %w", err))
+			return
+		case err != nil:
+			h.node.fail(h.node.diskFault("write its log", err))
+			return
+		}
+	}
+}
+
+// timed lets status show how long the disk has been busy.
+func (h *logHost) timed(step func() error) error {
+	h.writingSince.Store(int64(h.node.now()))
+	defer h.writingSince.Store(0)
+	return step()
+}
+
+func (h *logHost) write(batch []logstore.Write) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	if err := h.log.Write(batch...); err != nil {
+		return err
+	}
+	for _, w := range batch {
+		s := h.member.shards[w.Shard]
+		s.noteState(w.State)
+		s.mailbox.post(func(now time.Duration) { s.shard.Replica().Written(now) })
+	}
+	return nil
+}
+
+func (h *logHost) tidy() error {
+	reserves := h.node.reserves.Load()
+	due, err := h.log.Tidy(reserves != nil && reserves.diskTight)
+	for _, id := range due {
+		if s := h.member.shard(id); s != nil {
+			s.offer(func(time.Duration) { s.shard.Replica().SaveSnapshotSoon() })
+		}
+	}
+	return err
+}
+
+// wait returns the age of the write under way.
+func (h *logHost) wait() time.Duration {
+	if since := h.writingSince.Load(); since != 0 {
+		return max(0, h.node.now()-time.Duration(since))
+	}
+	return 0
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Override makes every recovering replica of this node go on without the members that it waits for.
+func (n *Node) Override(ctx context.Context) error {
+	m, err := n.running()
+	if err != nil {
+		return err
+	}
+	recovering := 0
+	var refusals error
+	for _, h := range m.hosted {
+		err := h.call(ctx, func(now time.Duration) {
+			if h.shard.Replica().Status().State != tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+				return
+			}
+			recovering++
+			if err := h.shard.Replica().Override(now); err != nil {
+				refusals = errors.Join(refusals, fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, err))
+				return
+			}
+			h.logger.Warn("an operator has overridden recovery: acknowledged changes may be lost")
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if recovering == 0 {
+		return fmt.Errorf("%w: none of its shards is recovering, so there is nothing to override", ErrConflict)
+	}
+	return refusals
+}
+
+// PreviewOverride shows visit, one at a time, the catalogs that an override would go on from. It changes nothing.
+// It fails if a shard cannot be overridden yet, since that shard could become so before Override is called.
+func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)) error {
+	m, err := n.running()
+	if err != nil {
+		return err
+	}
+	for _, h := range m.hosted {
+		var donor uint64
+		var refusal error
+		if err := h.call(ctx, func(time.Duration) { donor, refusal = h.shard.Replica().OverrideDonor() }); err != nil {
+			return err
+		}
+		if refusal != nil {
+			return fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, refusal)
+		}
+		if donor == 0 {
+			continue
+		}
+		state, err := h.preview(ctx, donor)
+		if err != nil {
+			return fmt.Errorf("read shard %d from %s: %w", h.id, m.name(donor), err)
+		}
+		visit(state.(*shard.State).Current())
+	}
+	return nil
+}
+
+// preview returns the state that a member's whole log makes.
+func (h *shardHost) preview(ctx context.Context, donor uint64) (state any, err error) {
+	consume := func(_ *wire.Snapshot, r io.Reader) (err error) {
+		state, err = logstore.DecodeSnapshot(r, decodeWithTail)
+		return err
+	}
+	request := &wire.CopySnapshotRequest{Shard: h.id, WithTail: true}
+	if donor != h.member.id {
+		err = h.member.transport.CopySnapshot(ctx, donor, request, consume)
+		return state, err
+	}
+	_, write, err := receiver{h.node}.Lend(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(write(w)) }()
+	err = consume(nil, r)
+	return state, err
+}
+
+// stateWithTail is a frozen state, preceded by the entries that are not yet applied to it. An override commits those too.
+type stateWithTail struct {
+	tail  *wire.Tail
+	state io.WriterTo
+}
+
+func (s stateWithTail) WriteTo(w io.Writer) (int64, error) {
+	n, err := protodelim.MarshalTo(w, s.tail)
+	if err != nil {
+		return int64(n), err
+	}
+	rest, err := s.state.WriteTo(w)
+	return int64(n) + rest, err
+}
+
+func decodeWithTail(from io.Reader) (any, error) {
+	r, tail := bufio.NewReader(from), &wire.Tail{}
+	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(r, tail); err != nil {
+		return nil, err
+	}
+	state, err := shard.Decode(r)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range tail.Entries {
+		if _, err := state.(*shard.State).Replay(entry); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"bytes"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+func TestANodeMigratesOnlyOnceNoPeerRunsThePreviousRelease(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3)
+	n := c.nodes[0]
+	identity, err := (&wire.Identity{Genesis: c.genesis, Id: 1}).MarshalVT()
+	must(t, err)
+	var old bytes.Buffer
+	must(t, logstore.WriteFramed(&old, "TAMPMEMB", bytes.NewReader(identity)))
+	must(t, os.Mkdir(n.cfg.DataDir, 0o700))
+	member := filepath.Join(n.cfg.DataDir, "member")
+	must(t, os.WriteFile(member, old.Bytes(), 0o600))
+	unchanged := func() bool {
+		now, err := os.ReadFile(member)
+		return err == nil && bytes.Equal(now, old.Bytes())
+	}
+
+	// Like the previous release, this peer does not know the call that identifies it.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	peer := grpc.NewServer()
+	defer peer.Stop()
+	go func() { _ = peer.Serve(listener) }()
+	c.ports.Store(c.nodes[2].member.Address, listener.Addr().String())
+	if _, err := Open(n.cfg); err == nil || !strings.Contains(err.Error(), "n3 at n3.invalid:1 still runs the previous release") || !unchanged() {
+		t.Fatalf("opening gave %v", err)
+	}
+
+	c.ports.Delete(c.nodes[2].member.Address)
+	c.start(n)
+	if unchanged() {
+		t.Error("the folder was not migrated")
+	}
+}

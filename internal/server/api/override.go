@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Override implements tampv1.TampServer.
+func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
+	if !req.GetSkipStoreCheck() {
+		if err := s.checkSurvivors(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.node.Override(ctx); err != nil {
+		return nil, statusOfFault(err)
+	}
+	return s.node.Status(), nil
+}
+
+// checkSurvivors refuses an override that would lose more than it must.
+func (s *Service) checkSurvivors(ctx context.Context) error {
+	survivors := backup.NewSurvivors(s.node.Genesis().GetClusterId())
+	if err := s.node.PreviewOverride(ctx, survivors.Add); err != nil {
+		return statusOfFault(err)
+	}
+	objection, err := survivors.Objection(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return statusOfFault(ctx.Err())
+	case err != nil:
+		objection = fmt.Sprintf("the surviving disks cannot be compared with the store: %v. Mend that, and try again", err)
+	case objection == "":
+		return nil
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+		"nothing was changed, because "+objection+". To override all the same, add --skip-store-check")
+}
