@@ -37,6 +37,8 @@ type Config struct {
 	Shards, Replicas uint32
 	// Settings may be nil. Its store is filled in.
 	Settings *tampv1.Settings
+	// Restore is as in client.InitOptions.
+	Restore string
 	// MetadataOnly leaves out the store.
 	MetadataOnly bool
 	// TLS secures the coordinators. The store stays plain.

@@ -141,7 +141,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if c.Client, err = root.Dial(client.Config{Addresses: c.Addresses()}); err != nil {
 		return err
 	}
-	if c.Genesis, err = c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}); err != nil {
+	if c.Genesis, err = c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings, Restore: c.config.Restore}); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {

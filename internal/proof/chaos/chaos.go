@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,6 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/check"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -36,18 +36,25 @@ const (
 // A run is one history in the making.
 type run struct {
 	config
-	plan     plan
-	cluster  *cluster
-	history  *recorder
-	operator *client.Client
-	store    *s3store.Store
-	// folders has each table's folder in the store.
-	folders          []string
-	workers, writers []*local.Process
+	plan       plan
+	cluster    *cluster
+	history    *recorder
+	operator   *client.Client
+	store      *s3store.Store
+	sideTables []*sideTable
+	backup     savedBackup
+	// root is the cluster's folder in the store.
+	root string
+	// These say whether an override, or a store that lacked objects, has been among the faults.
+	overridden, storeWasLost atomic.Bool
+	workers, writers         []*local.Process
 
 	log   io.Writer
 	mu    sync.Mutex
 	facts facts
+	// Every table that the run has made, and the objects that it has planted as decoys and imported.
+	tableIDs         map[uint64]bool
+	decoys, imported map[string]bool
 }
 
 // Main runs "tamp-lab chaos" with the arguments that follow it. The report goes to stdout and progress to
@@ -124,7 +131,8 @@ func (r *run) drive(ctx context.Context) (err error) {
 	}
 	defer r.store.Close()
 	r.plan.Began = time.Duration(r.history.now()) + startDelay
-	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Began+r.duration
+	r.plan.Ended = r.plan.Began + r.duration
+	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Ended
 	if err := r.spawnClients(); err != nil {
 		return err
 	}
@@ -163,7 +171,7 @@ func (r *run) prepare(ctx context.Context) error {
 	r.history.add(&check.Event{SentNs: r.history.now(), What: &check.Event_Settings{Settings: settings}})
 	r.facts.Nodes, r.facts.Shards, r.facts.Replicas = len(genesis.GetMembers()), genesis.GetShards(), genesis.GetReplicas()
 	r.plan.Lease, r.plan.DeleteDelay = millis(settings.GetLeaseMs()), millis(settings.GetDeleteDelayMs())
-	r.plan.Store = settings.GetStore()
+	r.plan.Store, r.root = settings.GetStore(), settings.GetRoot()
 	if !r.external() {
 		r.plan.Store = r.cluster.Settings.GetStore() // Only the collector goes through the tap.
 	}
@@ -171,24 +179,36 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.store, err = s3store.Open(r.plan.Store, s3store.WithKeys(keys.AccessKey, keys.SecretKey)); err != nil {
 		return err
 	}
-	r.folders = make([]string, r.plan.Tables)
+	r.tableIDs, r.decoys, r.imported = map[uint64]bool{}, map[string]bool{}, map[string]bool{}
+	r.planSideTables()
 	var group errgroup.Group
 	group.SetLimit(32)
 	for table := range r.plan.Tables {
-		group.Go(func() error { return r.createTable(ctx, table) })
+		group.Go(func() error {
+			if _, err := r.create(ctx, r.plan.spec(table)); err != nil {
+				return err
+			}
+			return r.plantDecoys(ctx, r.plan.tableName(table))
+		})
+	}
+	for _, t := range r.sideTables {
+		group.Go(func() error {
+			made, err := r.create(ctx, t.spec)
+			t.id = made.GetId()
+			return err
+		})
 	}
 	return group.Wait()
 }
 
-func (r *run) createTable(ctx context.Context, table int) error {
-	spec, sent := r.plan.spec(table), r.history.now()
-	made, err := r.operator.CreateTable(ctx, spec)
-	if err != nil {
-		return fmt.Errorf("create %s: %w", spec.GetName(), err)
+func (r *run) tableNames() (names []string) {
+	for table := range r.plan.Tables {
+		names = append(names, r.plan.tableName(table))
 	}
-	create := &check.Admin_Create{Create: &tampv1.CreateTableRequest{Spec: spec}}
-	r.history.answered(sent, &check.Event{What: &check.Event_Admin{Admin: &check.Admin{Request: create, Table: made}}})
-	return r.plantDecoys(ctx, table)
+	for _, t := range r.sideTables {
+		names = append(names, t.spec.GetName())
+	}
+	return names
 }
 
 // load returns once the time is up, every fault is over, and the writers have caught up and stopped.
@@ -198,7 +218,14 @@ func (r *run) load(ctx context.Context) error {
 	loading, stop := context.WithTimeout(faulting, startDelay+r.duration)
 	defer stop()
 	group.Go(func() error { return r.read(loading) })
-	for _, track := range r.tracks() {
+	tracks := r.tracks()
+	for _, t := range r.sideTables {
+		tracks = append(tracks, t.work)
+	}
+	if !r.external() {
+		tracks = append(tracks, r.makeBackup)
+	}
+	for _, track := range tracks {
 		group.Go(func() error { return track(faulting, loading) })
 	}
 	if err := group.Wait(); err != nil {

@@ -51,7 +51,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	dir := t.TempDir()
 	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --dir "+dir)
 	must(t, err)
-	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 {
+	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 {
 		t.Fatalf("the report is %+v", r)
 	}
 	for _, kind := range []string{"jobs", "rows", "deletes", "listings", "producer steps", "stored objects", "linearized calls"} {

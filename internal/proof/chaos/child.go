@@ -19,8 +19,9 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/dev/local"
-	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -125,7 +126,7 @@ func (c *child) run(ctx context.Context) (err error) {
 	defer c.client.Close()
 	if c.Role == roleWorker {
 		c.store = recordedStore{store, c.history} // A writer records its own puts, with their rows.
-		mergers := map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.merge)}
+		mergers := map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
 		return worker.Run(ctx, c.client, worker.Config{Mergers: mergers, Store: c.store, Slots: c.Plan.slots(), Name: c.name()})
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -145,12 +146,29 @@ func rotated(addresses []string, by int) []string {
 	return slices.Concat(addresses[by:], addresses[:by])
 }
 
+// A cutter is a merger that says it honours cut keys, as format.Merger does.
+type cutter struct{ worker.Merger }
+
+func (cutter) HonoursCuts() {}
+
+// merger returns a format's merger. That of the first worker does not say that it honours cuts, like an older build's.
+func (c *child) merger(f format.Format) worker.Merger {
+	plain := worker.MergerFunc(func(ctx context.Context, task *worker.Task) (worker.Result, error) { return c.merge(ctx, task, f) })
+	if c.Index == 0 {
+		return plain
+	}
+	return cutter{plain}
+}
+
 // merge spends part of its time before it reads and the rest after it uploads, so that a zombie can be caught at either.
-func (c *child) merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
+func (c *child) merge(ctx context.Context, task *worker.Task, f format.Format) (worker.Result, error) {
+	if isOf(task.Table.GetName(), failingTable) && time.Duration(c.history.now()) < c.Plan.Ended {
+		return worker.Result{}, errors.New("this table's merger fails until the load ends")
+	}
 	total := c.Plan.jobTime(xxhash.Sum64String(task.Path("")))
 	before := min(total, jobDuration) / 2
 	sleep(ctx, before)
-	result, err := format.Merger(c.Plan.format()).Merge(ctx, task)
+	result, err := format.Merger(f).Merge(ctx, task)
 	if err == nil {
 		sleep(ctx, total-before) // A result is sent even if its lease is lost, to try the fence.
 	}
@@ -169,7 +187,7 @@ func (c *child) produce(ctx context.Context, producer int) error {
 		switch err := c.ingest(ctx, table, name, producer, step); {
 		case err == nil, client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):
 			step++
-		case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE):
+		case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE), client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_TOO_OLD):
 		case errors.As(err, new(*worker.StoreDownError)):
 			slog.Warn("the store is down", "producer", name, "step", step, "cause", err)
 		default:
@@ -185,7 +203,7 @@ func (c *child) ingest(ctx context.Context, table, name string, producer int, st
 		return err
 	}
 	defer ingest.Close()
-	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest), c.Plan.format())
+	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest), sstable.Format)
 	if err != nil {
 		return err
 	}
@@ -193,20 +211,11 @@ func (c *child) ingest(ctx context.Context, table, name string, producer int, st
 	partition, window, input := c.Plan.input(producer, step)
 	runs := make([]*tampv1.Run, len(input))
 	for i, rows := range input {
-		sent := c.history.now()
-		files, err := w.WriteRun(rows)
+		files, err := c.history.writeRun(w, rows)
 		if err != nil {
 			return err
 		}
 		runs[i] = &tampv1.Run{Partition: partition, Window: window, Files: files}
-		for _, file := range files {
-			recorded := make([]*check.Row, file.GetRows())
-			for i := range recorded {
-				recorded[i] = recordedRow(&rows[i])
-			}
-			rows = rows[len(recorded):]
-			c.history.object(sent, check.Access_ACCESS_PUT, file.GetPath(), recorded)
-		}
 	}
 	_, err = ingest.CommitSequence(ctx, name, step, runs...)
 	return err

@@ -211,21 +211,6 @@ func (r *run) breakClient(ctx context.Context, d *deck) error {
 	return r.breakOne(f, victim{run: r, ctx: ctx, random: d.random, process: among[d.random.IntN(len(among))]}, hold)
 }
 
-var storeFaults = []fault{
-	{kind: "kill-store", inject: victim.kill},
-	{kind: "slow-store", inject: victim.stutter},
-	{kind: "fail-collector", inject: func(v victim) (func() error, error) {
-		v.cluster.tap.lying.Store(true)
-		return func() error { v.cluster.tap.lying.Store(false); return nil }, nil
-	}},
-}
-
-func (r *run) breakStore(ctx context.Context, d *deck) error {
-	// A client retries for 2.5 to 5 s, so the longer of these make attempts fail.
-	hold := between(d.random, time.Second, min(5*time.Second, max(r.duration/4, time.Second)))
-	return r.breakOne(d.deal(), victim{run: r, ctx: ctx, random: d.random, process: r.cluster.Store}, hold)
-}
-
 func (r *run) breakOne(f fault, v victim, hold time.Duration) error {
 	b, err := r.strike(f, v)
 	if err == nil {
@@ -254,19 +239,4 @@ func (v victim) start() error {
 func (v victim) pause() (func() error, error) {
 	v.process.Pause()
 	return func() error { v.process.Resume(); return nil }, nil
-}
-
-// stutter lets a process run for a tenth of the time.
-func (v victim) stutter() (func() error, error) {
-	ctx, stop := context.WithCancel(v.ctx)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for sleep(ctx, 30*time.Millisecond) {
-			v.process.Pause()
-			sleep(ctx, 270*time.Millisecond)
-			v.process.Resume()
-		}
-	}()
-	return func() error { stop(); <-stopped; return nil }, nil
 }

@@ -32,6 +32,7 @@ type facts struct {
 	// Drained and Collected are 0 if that never happened.
 	Began, Ended, Drained, Collected time.Duration
 	Snapshots                        uint64
+	RestoredTables                   int
 	Findings                         []check.Violation
 	Holdups                          holdups
 }
@@ -59,6 +60,7 @@ type report struct {
 	Acknowledged int            `json:"acknowledged"`
 	figures
 	Snapshots       uint64  `json:"snapshots"`
+	RestoredTables  int     `json:"restored_tables"`
 	DrainedAfterS   float64 `json:"drained_after_s"`
 	CollectedAfterS float64 `json:"collected_after_s"`
 
@@ -84,7 +86,7 @@ func judge(c config) (*report, error) {
 	}
 	r := &report{
 		Seed: f.Seed, Nodes: f.Nodes, Shards: f.Shards, Replicas: f.Replicas, Rate: f.Rate, FanIn: f.FanIn,
-		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, FaultsByKind: map[string]int{},
+		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, RestoredTables: f.RestoredTables, FaultsByKind: map[string]int{},
 		DrainedAfterS: seconds(max(f.Drained-f.Ended, 0)), CollectedAfterS: seconds(max(f.Collected-f.Ended, 0)),
 		TimeBounds: !c.safetyOnly && (!f.External || c.periods != ""),
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),

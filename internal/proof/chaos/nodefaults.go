@@ -42,6 +42,7 @@ var nodeFaults = []fault{
 	{kind: "slow-all-disks", effect: check.Effect_EFFECT_OVERLOAD, everyNode: true, inject: onEveryNode(victim.slowDisk)},
 	{kind: "kill-all", effect: outage, everyNode: true, inject: onEveryNode(victim.kill)},
 	{kind: "reboot-all", effect: outage, everyNode: true, inject: onEveryNode(victim.reboot)},
+	{kind: "override", effect: outage, everyNode: true, inject: victim.override},
 }
 
 type injection = func(victim) (mend func() error, err error)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/format"
-	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,6 +24,8 @@ const (
 	// Writers move on to a new window after this many steps, and keep writing to the one before.
 	stepsPerWindow = 10
 	partitions     = 2
+	// This drains every cell soon after the load.
+	quietMs = 4000
 
 	jobDuration = 500 * time.Millisecond
 	longJobs    = 0.01
@@ -38,7 +39,8 @@ type plan struct {
 	Dir   string
 	Seed  uint64
 	Epoch time.Duration
-	Began time.Duration
+	// The load lasts from Began to Ended.
+	Began, Ended time.Duration
 
 	Addresses          []string
 	Store              *tampv1.Store
@@ -60,6 +62,7 @@ const (
 	streamJobs
 	streamReaders
 	streamFaults
+	streamSideTables
 )
 
 // random returns the numbers for one choice, which depend only on the seed.
@@ -68,21 +71,17 @@ func (p *plan) random(stream, a, b uint64) *rand.Rand {
 	return rand.New(rand.NewPCG(mixed.Uint64()+a, mixed.Uint64()+b))
 }
 
-// A runFormat is sstables under the run's own name, so that only its recorded workers get its jobs.
-type runFormat struct {
-	format.Format
-	name string
-}
+// The run's formats are sstables, under its own name, and Parquet. So only its recorded workers get its jobs.
+func (p *plan) parquetName() string { return p.Name + "-parquet" }
 
-func (f runFormat) Name() string { return f.name }
-
-func (p *plan) format() format.Format { return runFormat{sstable.Format, p.Name} }
+// importFolder holds the objects that the run imports. It is outside the cluster's root.
+func (p *plan) importFolder() string { return p.Name + "/" }
 
 func (p *plan) tableName(table int) string { return p.Name + "-" + strconv.Itoa(table) }
 
 func (p *plan) spec(table int) *tampv1.TableSpec {
-	// Files this small make runs of several. The quiet time drains every cell soon after the load.
-	policy := &tampv1.Policy{FanIn: uint32(p.FanIn), TargetFileBytes: 2 << 10, QuietMs: 4000}
+	// Files this small make runs of several.
+	policy := &tampv1.Policy{FanIn: uint32(p.FanIn), TargetFileBytes: 2 << 10, QuietMs: quietMs}
 	spec := &tampv1.TableSpec{Name: p.tableName(table), Format: p.Name, Policy: policy}
 	if appendOnly(table) {
 		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY

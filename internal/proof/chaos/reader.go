@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,6 +43,7 @@ func (r *run) read(ctx context.Context) error {
 			{addresses[:1], 20 * time.Millisecond, reader.list},
 			{addresses, 50 * time.Millisecond, reader.scanPlain},
 			{addresses, 50 * time.Millisecond, reader.scanPinned},
+			{addresses, 100 * time.Millisecond, reader.scanSideTable},
 		} {
 			group.Go(func() error {
 				c, err := r.history.connect(kind.addresses)
@@ -124,19 +126,30 @@ func (r reader) scanPinned(ctx context.Context) {
 	_, _ = r.scan(ctx, request, between(r.random, 0, 2*r.plan.DeleteDelay+time.Second))
 }
 
+// scanSideTable leaves out the table that is known to be unreadable, and the one that is too large to read often.
+func (r reader) scanSideTable(ctx context.Context) {
+	if t := r.sideTables[r.random.IntN(len(r.sideTables))]; t.kind != damagedTable && t.kind != largeTable {
+		_, _ = r.scan(ctx, &tampv1.ListFilesRequest{Table: t.spec.GetName()}, 0)
+	}
+}
+
 // scan lists, waits, and then reads every listed file.
 func (r reader) scan(ctx context.Context, request *tampv1.ListFilesRequest, wait time.Duration) (*tampv1.Listing, error) {
 	return r.listThen(ctx, request, func(listing *tampv1.Listing) error {
 		sleep(ctx, wait)
-		var group errgroup.Group
-		group.SetLimit(8)
-		for _, run := range listing.GetRuns() {
-			for _, file := range run.GetFiles() {
-				group.Go(func() error { return r.readFile(ctx, listing.GetTable().GetSpec(), file) })
-			}
-		}
-		return group.Wait()
+		return r.readFiles(ctx, listing)
 	})
+}
+
+func (r reader) readFiles(ctx context.Context, listing *tampv1.Listing) error {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, run := range listing.GetRuns() {
+		for _, file := range run.GetFiles() {
+			group.Go(func() error { return r.readFile(ctx, listing.GetTable().GetSpec(), file) })
+		}
+	}
+	return group.Wait()
 }
 
 // listThen records a listing, as scanned if scan is given and works.
@@ -168,17 +181,20 @@ func (r reader) readFile(ctx context.Context, spec *tampv1.TableSpec, file *tamp
 	if err != nil {
 		return err
 	}
-	rows, err := decode(r.plan.format(), spec, data)
+	rows, err := decode(spec, data)
 	if err != nil {
-		r.note(check.Violation{Promise: 3, Rule: "damaged file", Text: fmt.Sprintf("%s is listed, and cannot be read: %v", file.GetPath(), err)})
+		r.note(check.Violation{Promise: 15, Rule: "unreadable file", Text: fmt.Sprintf("%s is listed, and cannot be read: %v", file.GetPath(), err)})
 		return err
 	}
 	r.history.object(sent, check.Access_ACCESS_GET, file.GetPath(), rows)
 	return nil
 }
 
-func decode(f format.Format, spec *tampv1.TableSpec, data []byte) (rows []*check.Row, err error) {
-	codec, err := f.Codec(spec)
+func decode(spec *tampv1.TableSpec, data []byte) (rows []*check.Row, err error) {
+	if isOf(spec.GetName(), parquetTable) {
+		return decodeParquet(data)
+	}
+	codec, err := sstable.Format.Codec(spec)
 	if err != nil {
 		return nil, err
 	}

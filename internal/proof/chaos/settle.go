@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -22,20 +23,30 @@ import (
 const settleTime = 5 * time.Minute
 
 // decoys lie in each table's folder. Tamp named neither: the second has a token that it has not issued.
-var decoys = []string{"notes.txt", "999999999999-0.sst"}
+var decoys = []string{"notes.txt", "999999999999999999-0.sst"}
 
-// plantDecoys learns a table's folder from an ingest that it gives up.
-func (r *run) plantDecoys(ctx context.Context, table int) error {
-	ingest, err := r.operator.BeginIngest(ctx, r.plan.tableName(table))
+// folderOf learns where a table's new objects go, from an ingest that it gives up.
+func (r *run) folderOf(ctx context.Context, table string) (string, error) {
+	ingest, err := r.operator.BeginIngest(ctx, table)
+	if err != nil {
+		return "", err
+	}
+	defer ingest.Close()
+	return path.Dir(ingest.GetPrefix()) + "/", nil
+}
+
+func (r *run) plantDecoys(ctx context.Context, table string) error {
+	folder, err := r.folderOf(ctx, table)
 	if err != nil {
 		return err
 	}
-	defer ingest.Close()
-	r.folders[table] = path.Dir(ingest.GetPrefix()) + "/"
 	for _, name := range decoys {
-		if err := r.store.Put(ctx, r.folders[table]+name, strings.NewReader(name), int64(len(name))); err != nil {
+		if err := r.store.Put(ctx, folder+name, strings.NewReader(name), int64(len(name))); err != nil {
 			return err
 		}
+		r.mu.Lock()
+		r.decoys[folder+name] = true
+		r.mu.Unlock()
 	}
 	return nil
 }
@@ -63,8 +74,17 @@ func (r *run) settle(ctx context.Context) error {
 	if err := stopAll(r.workers); err != nil {
 		return err
 	}
+	if !r.external() {
+		if err := r.drillRestore(ctx); err != nil {
+			return err
+		}
+	}
+	swept, err := r.sweptIncarnations(ctx)
+	if err != nil {
+		return err
+	}
 	r.sayf("waiting until the store holds only the %d live files", len(live))
-	if err := await(ctx, settleTime, time.Second, 11, "garbage left", func(ctx context.Context) error { return r.garbageLeft(ctx, live) }); err != nil {
+	if err := await(ctx, settleTime, time.Second, 11, "garbage left", func(ctx context.Context) error { return r.garbageLeft(ctx, live, swept) }); err != nil {
 		return err
 	}
 	r.facts.Collected = time.Duration(r.history.now())
@@ -73,6 +93,9 @@ func (r *run) settle(ctx context.Context) error {
 }
 
 func (r *run) backlogLeft(ctx context.Context) error {
+	if err := r.retryQuarantined(ctx); err != nil {
+		return err
+	}
 	return r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetBacklogRuns()+t.GetJobs() > 0 })
 }
 
@@ -100,8 +123,8 @@ func (r *run) scanTables(ctx context.Context) (map[string]bool, error) {
 				return err
 			}
 			defer c.Close()
-			for table := range r.plan.Tables {
-				reader, request := reader{run: r, client: c}, &tampv1.ListFilesRequest{Table: r.plan.tableName(table)}
+			for table, name := range r.tableNames() {
+				reader, request := reader{run: r, client: c}, &tampv1.ListFilesRequest{Table: name}
 				var listing *tampv1.Listing
 				if table%len(r.plan.Addresses) == door {
 					listing, err = reader.scan(ctx, request, 0)
@@ -127,27 +150,44 @@ func (r *run) scanTables(ctx context.Context) (map[string]bool, error) {
 	return live, group.Wait()
 }
 
+// sweptIncarnations returns the folders in which orphans must go. Those from before an override are left to the operator.
+func (r *run) sweptIncarnations(ctx context.Context) (map[string]bool, error) {
+	swept := map[string]bool{}
+	for _, table := range r.tableNames() {
+		folder, err := r.folderOf(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		swept[path.Dir(path.Dir(folder))] = true
+	}
+	return swept, nil
+}
+
 // garbageLeft records the store's inventory once that has nothing to spare.
-func (r *run) garbageLeft(ctx context.Context, live map[string]bool) error {
+func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) error {
+	if err := r.releaseImports(ctx); err != nil {
+		return err
+	}
 	if err := r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }); err != nil {
 		return err
 	}
 	sent, missing := r.history.now(), maps.Clone(live)
+	maps.Copy(missing, r.decoys)
 	var stored, spare []string
-	for _, folder := range r.folders {
-		for _, name := range decoys {
-			missing[folder+name] = true
+	visit := func(object s3store.Entry) {
+		folder := path.Dir(object.Path)
+		table, _ := strconv.ParseUint(path.Base(folder), 10, 64)
+		if named := r.tableIDs[table] && path.Dir(path.Dir(folder)) == r.root; !named && !r.imported[object.Path] {
+			return
 		}
-		err := r.store.Walk(ctx, folder, func(object s3store.Entry) {
-			if !missing[object.Path] {
-				spare = append(spare, object.Path)
-			}
-			stored = append(stored, object.Path)
-			delete(missing, object.Path)
-		})
-		if err != nil {
-			return err
+		if !missing[object.Path] && (r.imported[object.Path] || swept[path.Dir(folder)] || !r.overridden.Load()) {
+			spare = append(spare, object.Path)
 		}
+		stored = append(stored, object.Path)
+		delete(missing, object.Path)
+	}
+	if err := errors.Join(r.store.Walk(ctx, r.root+"/", visit), r.store.Walk(ctx, r.plan.importFolder(), visit)); err != nil {
+		return err
 	}
 	for path := range missing {
 		return found(11, "needed object missing", "the store lacks %s, and %d more", path, len(missing)-1)

@@ -31,8 +31,8 @@ type survey struct {
 }
 
 type token struct {
-	shard   uint32
-	counter uint64
+	incarnation, shard uint32
+	counter            uint64
 }
 
 type span struct{ from, to time.Duration }
@@ -48,7 +48,7 @@ type period struct {
 
 type attempt struct {
 	token
-	worker string
+	worker, table string
 	// granted is a little before the worker read the grant.
 	granted time.Duration
 	// commit runs from the result's first send to its first verdict. It is zero if there was none.
@@ -76,9 +76,9 @@ func (s *survey) add(e *check.Event) {
 
 func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *tampv1.Answer) {
 	t := cmp.Or(answer.GetLease().GetToken(), call.GetCommit().GetToken(), call.GetRenew().GetToken(), call.GetRelease().GetToken())
-	key, verdict := token{t.GetShard(), t.GetCounter()}, answer.GetVerdict().GetKind()
+	key, verdict := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}, answer.GetVerdict().GetKind()
 	if answer.GetLease().GetJob() != nil {
-		s.attempts[key] = &attempt{token: key, worker: client, granted: max(at.from, at.to-wakeUp)}
+		s.attempts[key] = &attempt{token: key, worker: client, table: answer.GetLease().GetTable().GetName(), granted: max(at.from, at.to-wakeUp)}
 	}
 	if call.GetCommit() != nil && answer.GetVerdict() != nil {
 		s.verdicts[strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_KIND_"))]++
@@ -117,7 +117,8 @@ func (s *survey) faultedItself(a *attempt) bool {
 // In an outage a worker may be cut off from every node that serves.
 func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 	for _, a := range slices.SortedFunc(maps.Values(s.attempts), func(a, b *attempt) int { return cmp.Compare(a.lostEvent, b.lostEvent) }) {
-		if a.lost == 0 || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
+		// An operator ends these tables' jobs, and the checker knows when.
+		if a.lost == 0 || isOf(a.table, retainedTable, curatedTable, droppedTable) || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
 			continue
 		}
 		text := fmt.Sprintf("%s was running, yet lost the lease that it got after %v by %v", a.worker, a.granted, a.lost)

@@ -22,7 +22,7 @@ const maxViolationsPerPromise = 20
 
 // A Violation is a broken promise.
 type Violation struct {
-	// Promise is its number, from 1 to 12.
+	// Promise is its number, from 1 to 15.
 	Promise int `json:"promise"`
 	// Rule names the check that failed.
 	Rule string `json:"rule"`
@@ -92,7 +92,7 @@ type Checker struct {
 	scratch    []byte
 
 	report     Report
-	perPromise [13]int
+	perPromise [16]int
 }
 
 // New returns a checker with an empty history.

@@ -75,7 +75,7 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{0}
 }
 
-// What a fault does to the promises' time bounds. Only an override excuses anything else.
+// What a fault does to the promises' time bounds. Only the last two excuse anything else.
 type Effect int32
 
 const (
@@ -89,8 +89,11 @@ const (
 	Effect_EFFECT_OVERLOAD Effect = 3
 	// A client was killed, paused or cut off, and so may have swallowed a grant or delayed a result.
 	Effect_EFFECT_CLIENT Effect = 4
-	// An operator's override, on intact disks. From then on any lease may be closed and its verdict forgotten.
+	// An operator's override, on intact disks. A lease that was asked for before it ended may be closed, its verdict
+	// forgotten and its orphans left.
 	Effect_EFFECT_OVERRIDE Effect = 5
+	// The store served nothing, or an old state, and was mended afterwards. A read that missed an object shows no delete.
+	Effect_EFFECT_STORE_LOSS Effect = 6
 )
 
 // Enum value maps for Effect.
@@ -102,14 +105,16 @@ var (
 		3: "EFFECT_OVERLOAD",
 		4: "EFFECT_CLIENT",
 		5: "EFFECT_OVERRIDE",
+		6: "EFFECT_STORE_LOSS",
 	}
 	Effect_value = map[string]int32{
-		"EFFECT_NONE":     0,
-		"EFFECT_FAILOVER": 1,
-		"EFFECT_OUTAGE":   2,
-		"EFFECT_OVERLOAD": 3,
-		"EFFECT_CLIENT":   4,
-		"EFFECT_OVERRIDE": 5,
+		"EFFECT_NONE":       0,
+		"EFFECT_FAILOVER":   1,
+		"EFFECT_OUTAGE":     2,
+		"EFFECT_OVERLOAD":   3,
+		"EFFECT_CLIENT":     4,
+		"EFFECT_OVERRIDE":   5,
+		"EFFECT_STORE_LOSS": 6,
 	}
 )
 
@@ -996,14 +1001,15 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\n" +
 	"ACCESS_GET\x10\x01\x12\x12\n" +
 	"\x0eACCESS_MISSING\x10\x02\x12\x11\n" +
-	"\rACCESS_DELETE\x10\x03*~\n" +
+	"\rACCESS_DELETE\x10\x03*\x95\x01\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vEFFECT_NONE\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_FAILOVER\x10\x01\x12\x11\n" +
 	"\rEFFECT_OUTAGE\x10\x02\x12\x13\n" +
 	"\x0fEFFECT_OVERLOAD\x10\x03\x12\x11\n" +
 	"\rEFFECT_CLIENT\x10\x04\x12\x13\n" +
-	"\x0fEFFECT_OVERRIDE\x10\x05B2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
+	"\x0fEFFECT_OVERRIDE\x10\x05\x12\x15\n" +
+	"\x11EFFECT_STORE_LOSS\x10\x06B2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
 
 var (
 	file_internal_proof_check_history_proto_rawDescOnce sync.Once

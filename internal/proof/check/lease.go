@@ -128,8 +128,19 @@ func (c *Checker) resolve(l *lease) {
 	}
 }
 
+// overriddenFrom is when the first override that can have ended a lease was asked for, or never.
+func (c *Checker) overriddenFrom(l *lease) time.Duration {
+	from := never
+	for _, f := range c.faults {
+		if f.effect == Effect_EFFECT_OVERRIDE && l.granted.sent <= f.received {
+			from = min(from, f.sent)
+		}
+	}
+	return from
+}
+
 func (c *Checker) resolveLife(l *lease) {
-	l.givenUp, l.lastOpen = c.overridden, l.granted
+	l.givenUp, l.lastOpen = c.overriddenFrom(l), l.granted
 	// The no-progress limit counts from the first call to carry the highest count that arrived.
 	progressed, reported, progress := l.granted.sent, l.granted.sent, uint64(0)
 	for _, u := range l.uses {
@@ -233,7 +244,7 @@ func (c *Checker) checkVerdicts(l *lease) {
 		case u.verdict == invalid:
 			c.checkInvalid(l, u)
 		case u.verdict == tooOld:
-			if u.received < min(c.overridden, c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())})) {
+			if u.received < min(c.overriddenFrom(l), c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())})) {
 				c.violate(6, "verdict forgotten", by(u.stamp), "%v is too old at %v, but was open at %v", l.token, u.received, c.heldUntil(l))
 			}
 		case u.verdict != renewed || u.release || u.result != nil:

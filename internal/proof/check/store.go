@@ -29,6 +29,8 @@ type removal struct {
 	object *object
 	// at is the latest time at which the delete can have been sent.
 	at time.Duration
+	// inferred is true for a read.
+	inferred bool
 }
 
 type inventory struct {
@@ -55,9 +57,9 @@ func (c *Checker) addObject(at stamp, e *Object) {
 	o := c.object(e.GetPath())
 	switch e.GetAccess() {
 	case Access_ACCESS_DELETE:
-		c.removals = append(c.removals, removal{at, o, at.sent})
+		c.removals = append(c.removals, removal{at, o, at.sent, false})
 	case Access_ACCESS_MISSING:
-		c.removals = append(c.removals, removal{at, o, at.received})
+		c.removals = append(c.removals, removal{at, o, at.received, true})
 	case Access_ACCESS_PUT, Access_ACCESS_GET:
 		if len(e.GetRows()) == 0 {
 			return
@@ -94,6 +96,11 @@ func (c *Checker) issuer(path string) *lease {
 
 func (c *Checker) checkStore() {
 	for _, r := range c.removals {
+		if r.inferred && slices.ContainsFunc(c.faults, func(f fault) bool {
+			return f.effect == Effect_EFFECT_STORE_LOSS && f.sent <= r.received && r.sent <= f.received
+		}) {
+			continue
+		}
 		c.verified("deletes")
 		c.checkRemoval(r)
 	}
@@ -155,7 +162,11 @@ func (c *Checker) checkInventory(inv inventory) {
 		if l == nil {
 			continue
 		}
-		if o := c.objects[path]; o == nil || o.run == nil || o.run.replacedBy != nil || o.run.lost || l.table.dropped.answered() {
+		o := c.objects[path]
+		if orphan := o == nil || o.run == nil || !o.run.maker.certain; orphan && c.overriddenFrom(l) != never {
+			continue
+		}
+		if o == nil || o.run == nil || o.run.replacedBy != nil || o.run.lost || l.table.dropped.answered() {
 			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
 		}
 	}

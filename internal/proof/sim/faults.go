@@ -169,7 +169,8 @@ func (w *world) override(lost *node) func() {
 			return
 		}
 		s.run(func() {
-			w.recordFault(&check.Fault{Kind: "override", Effect: check.Effect_EFFECT_OVERRIDE}, w.now, 0)
+			// Faults may keep it from taking effect for any time.
+			w.recordFault(&check.Fault{Kind: "override", Effect: check.Effect_EFFECT_OVERRIDE}, w.now, time.Hour)
 			for _, h := range s.hosts {
 				if h != nil && h.shard.Replica().Override(s.clock()) == nil {
 					s.wake(&h.loop)

@@ -1,0 +1,99 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A savedBackup is one that was made under load, by a call that lasted from sent to received.
+type savedBackup struct {
+	id             string
+	sent, received int64
+}
+
+// makeBackup tries from a third of the way through the load until one is complete. Any fault may fail a try.
+func (r *run) makeBackup(ctx, loading context.Context) error {
+	sleep(loading, startDelay+r.duration/3)
+	return await(ctx, settleTime, time.Second, 11, "no backup", func(ctx context.Context) (err error) {
+		r.backup.sent = r.history.now()
+		r.backup.id, err = r.operator.CreateBackup(ctx)
+		r.backup.received = r.history.now()
+		return err
+	})
+}
+
+// drillRestore starts a second cluster from the backup, beside the first, and reads every row through it. Each of
+// its listings is recorded as an answer to the call that made the backup, so the checker demands that it is a version
+// that its table had during that call. Then the backup is deleted, so that its files can go.
+func (r *run) drillRestore(ctx context.Context) error {
+	r.sayf("restoring backup %s beside the cluster", r.backup.id)
+	status, err := r.operator.Status(ctx)
+	if err != nil {
+		return err
+	}
+	// This is the store through the tap, so anything that the second cluster deletes is judged too.
+	settings := &tampv1.Settings{Store: status.GetSettings().GetStore(), Root: status.GetSettings().GetRoot()}
+	restored, err := local.Start(ctx, local.Config{
+		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
+		Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,
+	})
+	if err != nil {
+		return found(11, "backup not restored", "%v", err)
+	}
+	if err := errors.Join(r.scanRestored(ctx, restored), restored.Close()); err != nil {
+		return err
+	}
+	return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
+}
+
+func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
+	// Long enough for a retention that wrongly went on to drop something.
+	sleep(ctx, 1500*time.Millisecond)
+	reader := reader{run: r, client: restored.Client}
+	tables, err := restored.Client.ListTables(ctx, r.plan.Name)
+	if err != nil {
+		return err
+	}
+	// The table that is dropped again and again may have been absent just then.
+	if want := len(r.tableNames()); len(tables) < want-1 {
+		return found(1, "table not restored", "the restored cluster has %d tables of %d", len(tables), want)
+	}
+	for _, table := range tables {
+		request := &tampv1.ListFilesRequest{Table: table.GetSpec().GetName()}
+		listing, err := restored.Client.List(ctx, request)
+		if err != nil {
+			return err
+		}
+		if err := reader.readFiles(ctx, listing); err != nil {
+			return found(11, "backup not readable", "%s, as restored: %v", request.GetTable(), err)
+		}
+		read := &check.Read{Request: &check.Read_List{List: request}, Table: listing.GetTable(), Runs: listing.GetRuns(), Scanned: true}
+		r.history.add(&check.Event{SentNs: r.backup.sent, ReceivedNs: r.backup.received, What: &check.Event_Read{Read: read}})
+	}
+	r.facts.RestoredTables = len(tables)
+	return nil
+}
+
+// deleteBackup deletes every backup, and makes a new one. That holds only live files, and has the register compared
+// with the store at once.
+func (r *run) deleteBackup(ctx context.Context, vault *backup.Vault) error {
+	stored, err := vault.List(ctx)
+	for _, in := range stored {
+		err = errors.Join(err, vault.Delete(ctx, in))
+	}
+	if err != nil {
+		return fmt.Errorf("deleting the backups: %w", err)
+	}
+	return await(ctx, patience, time.Second, 11, "no backup", func(ctx context.Context) error {
+		_, err := r.operator.CreateBackup(ctx)
+		return err
+	})
+}
