@@ -165,6 +165,7 @@ func (c *child) merge(ctx context.Context, task *worker.Task, f format.Format) (
 	if isOf(task.Table.GetName(), failingTable) && time.Duration(c.history.now()) < c.Plan.Ended {
 		return worker.Result{}, errors.New("this table's merger fails until the load ends")
 	}
+	task.Table = asFormat(f, task.Table)
 	total := c.Plan.jobTime(xxhash.Sum64String(task.Path("")))
 	before := min(total, jobDuration) / 2
 	sleep(ctx, before)
@@ -203,7 +204,7 @@ func (c *child) ingest(ctx context.Context, table, name string, producer int, st
 		return err
 	}
 	defer ingest.Close()
-	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest), sstable.Format)
+	w, err := newRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest))
 	if err != nil {
 		return err
 	}

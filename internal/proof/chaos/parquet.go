@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // A sample is a row of the Parquet table. The lab writes and reads it with a Parquet library, and not with Tamp's
@@ -69,10 +70,26 @@ func (t *sideTable) writeParquet(ctx context.Context) error {
 		return err
 	}
 	return t.ingest(ctx, t.random.Int64N(2), func(ingest *client.Ingest) ([]*tampv1.File, error) {
-		file, err := parquet.Upload(ctx, t.operator, t.store, ingest, "0.parquet", bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
-		if err == nil {
-			t.history.object(sent, check.Access_ACCESS_PUT, file.GetPath(), recordedSamples(samples))
+		data, size := bytes.NewReader(encoded.Bytes()), int64(encoded.Len())
+		file, _, err := parquet.Describe(asFormat(parquet.Format, t.spec), data, size)
+		if err != nil {
+			return nil, err
 		}
-		return []*tampv1.File{file}, err
+		stored, err := worker.NewTask(ingest.Lease.Lease, t.store, ingest).Upload(ctx, "0.parquet", data, size)
+		if err != nil {
+			return nil, err
+		}
+		file.Path, file.Checksum = stored.GetPath(), stored.Checksum
+		t.history.object(sent, check.Access_ACCESS_PUT, file.GetPath(), recordedSamples(samples))
+		return []*tampv1.File{file}, nil
 	})
+}
+
+// parquetOptions declares the columns of a sample. If that fails, so does every write, with the cause.
+func parquetOptions() string {
+	var encoded bytes.Buffer
+	_ = parquetgo.Write(&encoded, []sample{{}})
+	spec := &tampv1.TableSpec{Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["key"]}`}
+	_, options, _ := parquet.Describe(spec, bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
+	return options
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/format"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -73,6 +75,13 @@ func (p *plan) random(stream, a, b uint64) *rand.Rand {
 
 // The run's formats are sstables, under its own name, and Parquet. So only its recorded workers get its jobs.
 func (p *plan) parquetName() string { return p.Name + "-parquet" }
+
+// asFormat returns a table's spec with the name of the format that its files really have.
+func asFormat(f format.Format, spec *tampv1.TableSpec) *tampv1.TableSpec {
+	spec = proto.CloneOf(spec)
+	spec.Format = f.Name()
+	return spec
+}
 
 // importFolder holds the objects that the run imports. It is outside the cluster's root.
 func (p *plan) importFolder() string { return p.Name + "/" }

@@ -194,7 +194,7 @@ func decode(spec *tampv1.TableSpec, data []byte) (rows []*check.Row, err error) 
 	if isOf(spec.GetName(), parquetTable) {
 		return decodeParquet(data)
 	}
-	codec, err := sstable.Format.Codec(spec)
+	codec, err := sstable.Format.Codec(asFormat(sstable.Format, spec))
 	if err != nil {
 		return nil, err
 	}

@@ -43,10 +43,11 @@ const (
 // A sideTable is one such table, and the one goroutine that writes and operates it.
 type sideTable struct {
 	*run
-	kind   string
-	spec   *tampv1.TableSpec
-	random *rand.Rand
-	id     uint64
+	kind    string
+	spec    *tampv1.TableSpec
+	random  *rand.Rand
+	id      uint64
+	commits int
 	// step runs once in each rest. Its errors are those of the faults, unless they are findings.
 	step func(*sideTable, context.Context) error
 	rest time.Duration
@@ -74,7 +75,7 @@ func (r *run) planSideTables() {
 	add(curatedTable, often, (*sideTable).curate)
 	add(droppedTable, often, (*sideTable).dropAndImport)
 	parquet := add(parquetTable, often, (*sideTable).writeParquet).spec
-	parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, `{"sort_by":["key"]}`
+	parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, parquetOptions()
 	parquet.Policy.TargetFileBytes = 32 << 10
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
 	add(partsTable, 2*often, (*sideTable).writeWide).spec.Policy.FullRunBytes = 24 << 10
@@ -100,10 +101,23 @@ func (t *sideTable) work(ctx, loading context.Context) error {
 			t.sayf("table %s: %v", t.kind, err)
 		}
 	}
+	// A table that could never be written would show nothing, and so pass.
+	if t.commits == 0 {
+		if err := await(ctx, patience, t.rest, 0, "side table not written", t.stepUntilWritten); err != nil {
+			return err
+		}
+	}
 	if t.finish == nil {
 		return nil
 	}
 	return await(ctx, settleTime, time.Second, 0, "table not mended", func(ctx context.Context) error { return t.finish(t, ctx) })
+}
+
+func (t *sideTable) stepUntilWritten(ctx context.Context) error {
+	if err := t.step(t, ctx); err != nil || t.commits > 0 {
+		return err
+	}
+	return fmt.Errorf("nothing has committed to table %s", t.kind)
 }
 
 // rows returns sorted rows with distinct keys, out of so many.
@@ -137,10 +151,14 @@ func (t *sideTable) ingest(ctx context.Context, window int64, upload func(*clien
 	}
 	defer ingest.Close()
 	files, err := upload(ingest)
-	if err == nil {
-		_, err = ingest.Commit(ctx, &tampv1.Run{Window: window, Files: files})
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := ingest.Commit(ctx, &tampv1.Run{Window: window, Files: files}); err != nil {
+		return err
+	}
+	t.commits++
+	return nil
 }
 
 func (t *sideTable) write(ctx context.Context, store worker.Store, window int64, rows []format.Row) error {
@@ -198,9 +216,14 @@ func (t *sideTable) mendDamage(ctx context.Context) error {
 	return nil
 }
 
+func newRunWriter(ctx context.Context, task *worker.Task) (*format.RunWriter, error) {
+	task.Table = asFormat(sstable.Format, task.Table)
+	return format.NewRunWriter(ctx, task, sstable.Format)
+}
+
 // uploadRun writes rows as sstables, and records what each file holds.
 func (h *recorder) uploadRun(ctx context.Context, task *worker.Task, rows []format.Row) ([]*tampv1.File, error) {
-	w, err := format.NewRunWriter(ctx, task, sstable.Format)
+	w, err := newRunWriter(ctx, task)
 	if err != nil {
 		return nil, err
 	}

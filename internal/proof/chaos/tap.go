@@ -15,6 +15,9 @@ import (
 	"github.com/quarrystone/tamp/internal/proof/check"
 )
 
+// The lab's own cluster has the default root.
+const defaultRoot = "tamp"
+
 // A tap stands between the coordinators and the store, and records what they ask to delete.
 type tap struct {
 	endpoint string
@@ -70,7 +73,9 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	sent := t.history.now()
 	for _, path := range request.Paths {
-		t.history.object(sent, check.Access_ACCESS_DELETE, path, nil)
+		if !check.IsOwnRecord(defaultRoot, path) {
+			t.history.object(sent, check.Access_ACCESS_DELETE, path, nil)
+		}
 	}
 	t.proxy.ServeHTTP(w, r)
 }

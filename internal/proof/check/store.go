@@ -88,6 +88,14 @@ func (c *Checker) needOf(t *table, r *read) need {
 	return need{r, until}
 }
 
+// IsOwnRecord reports whether a path is of the coordinators' own records, such as backups, which a history leaves out.
+// Data is in an incarnation's folder, whose name is eight hex digits, or outside the root.
+func IsOwnRecord(root, path string) bool {
+	rest, underRoot := strings.CutPrefix(path, root+"/")
+	folder, _, _ := strings.Cut(rest, "/")
+	return underRoot && (len(folder) != 8 || strings.Trim(folder, "0123456789abcdef") != "")
+}
+
 // issuer returns the lease under whose prefix a path lies, or nil.
 func (c *Checker) issuer(path string) *lease {
 	folder := strings.LastIndexByte(path, '/') + 1

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -139,7 +140,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]error) {
 	err := b.request(func() {
 		for _, path := range paths {
-			if !isOwn(path) {
+			if !check.IsOwnRecord(root, path) {
 				b.w.remove(path)
 				continue
 			}
@@ -156,14 +157,6 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 		failed[path] = err
 	}
 	return failed
-}
-
-// isOwn reports whether a path is of the coordinators' own records, such as backups. Data is under an incarnation,
-// which is eight hex digits, or outside the root.
-func isOwn(path string) bool {
-	rest, underRoot := strings.CutPrefix(path, root+"/")
-	folder, _, _ := strings.Cut(rest, "/")
-	return underRoot && (len(folder) != 8 || strings.Trim(folder, "0123456789abcdef") != "")
 }
 
 func (b bucket) ListMultiparts(context.Context, string) ([]s3store.Multipart, error) {
