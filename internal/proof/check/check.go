@@ -80,6 +80,7 @@ type Checker struct {
 	names       map[string]*name
 	objects     map[string]*object
 	runs        map[uint64]*run
+	files       map[uint64]*file
 	cellKeys    map[cellKey]*cellKey
 	absences    []absence
 	removals    []removal
@@ -87,6 +88,7 @@ type Checker struct {
 	faults      []fault
 	idle        []idlePoll
 	imports     []*lease
+	failures    []failure
 	// overridden is when an override was first asked for.
 	overridden time.Duration
 	scratch    []byte
@@ -105,6 +107,7 @@ func New() *Checker {
 		names:      map[string]*name{},
 		objects:    map[string]*object{},
 		runs:       map[uint64]*run{},
+		files:      map[uint64]*file{},
 		cellKeys:   map[cellKey]*cellKey{},
 		report:     Report{Violations: []Violation{}, Verified: map[string]int{}},
 	}
@@ -129,6 +132,7 @@ func (c *Checker) Finish() *Report {
 		}
 	}
 	c.resolveImports()
+	c.resolveMerges()
 	for _, l := range c.leaseOrder {
 		c.checkVerdicts(l)
 		c.checkReservation(l)

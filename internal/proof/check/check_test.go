@@ -394,7 +394,7 @@ func FuzzHistoryFile(f *testing.F) {
 	f.Add(burst(f, 2))
 	f.Add([]byte(fileHeader + "\xff\xff\xff\x7f"))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if report, _ := checkFile(file); len(report.Violations) > 12*maxViolationsPerPromise {
+		if report, _ := checkFile(file); len(report.Violations) > 15*maxViolationsPerPromise {
 			t.Errorf("%d violations were kept", len(report.Violations))
 		}
 	})

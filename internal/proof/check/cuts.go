@@ -9,8 +9,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A cut is an operator's removal of some cells, or of a file that is a run by itself. No answer gives its
-// version, so it is applied run by run, when a listing or a result cannot be explained without it.
+// A cut is an operator's removal of some cells, or of one file. No answer gives its
+// version, so it is applied file by file, when a listing or a result cannot be explained without it.
 type cut struct {
 	request *tampv1.AlterTableRequest
 	// cells is nil for the removal of a file.
@@ -43,30 +43,24 @@ func (c *Checker) addCut(at stamp, request *tampv1.AlterTableRequest, done bool)
 	}
 }
 
-func (k *cut) covers(r *run) bool {
+func (k *cut) covers(f *file) bool {
 	if k.cells == nil {
-		return len(r.files) == 1 && r.files[0].object.path == k.request.GetRemove().GetPath()
+		return f.object.path == k.request.GetRemove().GetPath()
 	}
-	cell := r.cellOrDeclared()
+	cell := f.cellOrDeclared()
 	return cell != nil && coversCell(k.cells, *cell)
 }
 
-func (r *run) cellOrDeclared() *cellKey {
-	switch {
-	case r.cell != nil || r.maker == nil:
-		return r.cell
-	case len(r.maker.inputs) > 0:
-		return r.maker.inputs[0].cellOrDeclared()
-	}
-	return r.maker.result.cells[slices.Index(r.maker.result.runs, r)]
+// possible reports whether a cut may have been carried out. An override raises revisions, so after one a retry may be
+// refused although the request was.
+func (c *Checker) possible(k *cut) bool {
+	return !k.refused || k.acknowledged.answered() || c.overridden != never
 }
 
-// firstCut returns the earliest cut that can have met a run which did not exist before some time, or nil.
-// An override raises revisions, so after one a retry may be refused although the request was carried out.
-func (c *Checker) firstCut(t *table, r *run, existsFrom time.Duration) (first *cut) {
+// firstCut returns the earliest cut that can have met a file which did not exist before some time, or nil.
+func (c *Checker) firstCut(t *table, f *file, existsFrom time.Duration) (first *cut) {
 	for _, k := range t.cuts {
-		possible := !k.refused || k.acknowledged.answered() || c.overridden != never
-		if possible && existsFrom <= k.acknowledged.received && k.covers(r) && (first == nil || k.sent < first.sent) {
+		if c.possible(k) && existsFrom <= k.acknowledged.received && k.covers(f) && (first == nil || k.sent < first.sent) {
 			first = k
 		}
 	}
@@ -80,49 +74,75 @@ func (c *Checker) inputsTakenFrom(l *lease) time.Duration {
 		if k := c.firstCut(l.table, input, l.granted.sent); k != nil {
 			from = min(from, k.sent)
 		}
-		for _, f := range input.files {
-			if f.object.replacement != nil && !l.replacement {
-				from = min(from, f.object.replacement.sent)
-			}
+		if input.object.replacement != nil && !l.replacement {
+			from = min(from, input.object.replacement.sent)
 		}
 	}
 	return from
 }
 
-// assumeCut takes a run away if a cut can have. A cell goes whole, so its older runs must go too.
-func (p *replay) assumeCut(r *run) bool {
-	if r.cut == nil || r.cut.sent > p.by.received || !r.live {
+// assumeCut takes a file away if a cut can have. A cell goes whole, so its older files must go too.
+func (p *replay) assumeCut(f *file) bool {
+	if f.cut == nil || f.cut.sent > p.by.received || !f.live {
 		return false
 	}
-	// A cut that was done before a listing which showed the run has spared it.
-	if r.lastRead != nil {
-		if k := p.firstCut(p.table, r, r.lastRead.sent); k == nil || k.sent > p.by.received {
+	// A cut that was done before a listing which showed the file has spared it.
+	if f.lastRead != nil {
+		if k := p.firstCut(p.table, f, f.lastRead.sent); k == nil || k.sent > p.by.received {
 			return false
 		}
 	}
-	r.live = false
-	r.place.cell.runs.Delete(r)
-	r.place.cell.recount = true
-	r.lose()
-	p.verified("runs dropped")
-	if r.cut.cells != nil && !slices.ContainsFunc(p.table.cuts, func(k *cut) bool { return k.cells == nil && k.covers(r) }) {
-		if older := p.survivor(r.place.cell, 1, r.place.position); older != nil {
-			p.violate(3, "cell dropped in part", by(p.by), "%v is gone, and %v, which is older, is not", r, older)
+	alone := slices.ContainsFunc(p.table.cuts, func(k *cut) bool { return k.cells == nil && k.covers(f) })
+	p.drop(f, alone)
+	if !alone && f.highest != 0 {
+		if older := p.survivor(f.place.cell, 1, min(f.highest, f.place.position), func(g *file) bool { return g.place.exact && g.highest <= f.highest }); older != nil {
+			p.violate(3, "cell dropped in part", by(p.by), "%v is gone, and %v, which is no newer, is not", f, older)
 		}
 	}
 	return true
 }
 
-// lose marks the ingested rows that a run stands for as gone.
-func (r *run) lose() {
-	r.lost = true
-	for _, input := range r.maker.inputs {
-		input.lose()
+// drop takes a file and its rows out of the model, alone or with the rest of its cell.
+func (p *replay) drop(f *file, alone bool) {
+	f.leave()
+	f.dropped, f.place.cell.recount = true, true
+	p.verified("runs dropped")
+	if alone {
+		f.lose(f.keyRange)
+	} else {
+		f.loseAll()
 	}
 }
 
-// checkNotCut checks a listed run against the cuts that were acknowledged before the listing was asked for.
-func (p *replay) checkNotCut(r *read, shown *run) {
+// lose marks as gone the ingested rows, of some keys, that went into a file.
+func (f *file) lose(keys keyRange) {
+	keys = keyRange{max(keys.minKey, f.minKey), min(keys.maxKey, f.maxKey)}
+	if keys.minKey > keys.maxKey || f.hasLost(keys) {
+		return
+	}
+	f.lost = append(f.lost, keys)
+	for _, input := range f.maker.inputs {
+		input.lose(keys)
+	}
+}
+
+// loseAll is lose for every key. It spares a large cell the work of following each range.
+func (f *file) loseAll() {
+	if f.hasLost(f.keyRange) {
+		return
+	}
+	f.lost = []keyRange{f.keyRange}
+	for _, input := range f.maker.inputs {
+		input.loseAll()
+	}
+}
+
+func (f *file) hasLost(keys keyRange) bool {
+	return slices.ContainsFunc(f.lost, func(lost keyRange) bool { return lost.covers(keys) })
+}
+
+// checkNotCut checks a listed file against the cuts that were acknowledged before the listing was asked for.
+func (p *replay) checkNotCut(r *read, shown *file) {
 	for _, k := range p.table.cuts {
 		if k.acknowledged.received >= r.sent || !k.covers(shown) {
 			continue
@@ -152,11 +172,20 @@ func (c *Checker) addReplacement(at stamp, l *lease, path string) {
 	}
 }
 
-// becomeAttempt has a replacement judged as the one attempt at a job of its own, with the old run as input.
+// becomeAttempt has a replacement judged as the one attempt at a job of its own. Its input is the file that it names,
+// or that file's run if it brings the rows of them all.
 func (l *lease) becomeAttempt() {
-	if old := l.replaces.run; old != nil && l.kind == ingest {
-		l.kind, l.job, l.inputs = attempt, 1<<63|l.token.counter, []*run{old}
-		old.takers = append(old.takers, l)
-		l.name.altered = min(l.name.altered, l.granted.sent)
+	old := l.replaces.file
+	if old == nil || l.kind != ingest {
+		return
 	}
+	inputs := &run{files: []*file{old}}
+	if whole := old.maker.result.runs[old.runIndex]; slices.ContainsFunc(l.uses, func(u use) bool {
+		return u.result != nil && totalOf(u.result.files).rows == totalOf(whole.files).rows
+	}) {
+		inputs = whole
+	}
+	l.kind, l.job = attempt, 1<<63|l.token.counter
+	l.take(shownRun{inputs, old.cellOrDeclared(), old.highest})
+	l.name.altered = min(l.name.altered, l.granted.sent)
 }

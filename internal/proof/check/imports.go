@@ -18,11 +18,10 @@ func (c *Checker) addImport(at stamp, request *tampv1.ImportRequest, answer *Adm
 		l = &lease{kind: ingest, name: n, table: c.table(request.GetId()), acknowledged: stamp{received: never}}
 		l.result = c.result(l, &tampv1.CommitRequest{Runs: request.GetRuns()})
 		l.table.leases, c.imports = append(l.table.leases, l), append(c.imports, l)
-		for _, r := range l.result.runs {
-			r.maker = l
-			for _, f := range r.files {
-				f.object.run, f.object.importer = r, l
-			}
+		l.table.imported = true
+		l.adoptOutputs()
+		for _, f := range l.result.files {
+			f.object.importer = l
 		}
 	}
 	if at.sent < l.result.first.sent {
@@ -35,7 +34,7 @@ func (c *Checker) addImport(at stamp, request *tampv1.ImportRequest, answer *Adm
 	// Only the call that added the runs says at which version.
 	if slices.Contains(answer.GetPresent(), false) {
 		if l.version != 0 {
-			c.violate(6, "committed twice", by(l.acknowledged, at), "%v was imported by two calls", l.result.runs[0])
+			c.violate(6, "committed twice", by(l.acknowledged, at), "%v was imported by two calls", l.result.files[0])
 		}
 		l.version, l.acknowledged = answer.GetTable().GetVersion(), at
 	}
@@ -45,8 +44,8 @@ func (c *Checker) addImport(at stamp, request *tampv1.ImportRequest, answer *Adm
 func (c *Checker) resolveImports() {
 	for _, l := range c.imports {
 		l.certain = l.certain || l.result.wasShown()
-		for _, r := range l.result.runs {
-			r.cut = c.firstCut(l.table, r, l.result.first.sent)
+		for _, f := range l.result.files {
+			f.cut = c.firstCut(l.table, f, l.result.first.sent)
 		}
 	}
 }

@@ -49,9 +49,14 @@ type lease struct {
 	job               uint64
 	attempt           uint32
 	mayDropTombstones bool
-	inputs            []*run
-	uses              []use
-	// A replacement is an ingest for the run that holds an object.
+	// merge is the id of the merge that the job is a part of, or 0.
+	merge   uint64
+	hasCuts bool
+	// inputs holds the files of inputRuns.
+	inputRuns []shownRun
+	inputs    []*file
+	uses      []use
+	// A replacement is an ingest in the place of a quarantined object.
 	replacement bool
 	replaces    *object
 
@@ -76,12 +81,13 @@ type lease struct {
 // A use is a renewal, a release or a commit.
 type use struct {
 	stamp
-	result   *result
-	release  bool
-	progress uint64
-	verdict  tampv1.VerdictKind
-	version  uint64
-	refusal  *tampv1.Refusal
+	result *result
+	// A release has failed unless its holder handed the lease back.
+	release, failed bool
+	progress        uint64
+	verdict         tampv1.VerdictKind
+	version         uint64
+	refusal         *tampv1.Refusal
 }
 
 func (u use) saysCommitted() bool { return u.verdict == committed || u.verdict == alreadyCommitted }
@@ -114,17 +120,22 @@ func (c *Checker) resolve(l *lease) {
 	if l.acknowledged.answered() {
 		c.report.Acknowledged++
 	}
-	for _, out := range l.result.runs {
-		out.maker = l
+	l.adoptOutputs()
+	for _, out := range l.result.files {
 		out.cut = c.firstCut(l.table, out, l.result.first.sent)
-		for _, f := range out.files {
-			f.object.run = out
-		}
 	}
 	if s := l.result.step; l.kind == attempt {
 		l.table.jobs[l.job] = append(l.table.jobs[l.job], l)
 	} else if s.producer != "" {
 		l.table.sequences[s] = append(l.table.sequences[s], l)
+	}
+}
+
+func (l *lease) adoptOutputs() {
+	for i, r := range l.result.runs {
+		for _, out := range r.files {
+			out.maker, out.runIndex, out.object.file = l, i, out
+		}
 	}
 }
 

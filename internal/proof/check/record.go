@@ -1,12 +1,10 @@
 package check
 
 import (
-	"encoding/binary"
+	"cmp"
 	"path"
 	"strconv"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,7 +15,8 @@ type name struct {
 	pins    []*lease
 	cancels map[uint64]time.Duration
 	// altered is when a change other than the removal of a file was first asked for.
-	altered time.Duration
+	altered    time.Duration
+	operations []operation
 }
 
 type table struct {
@@ -36,6 +35,16 @@ type table struct {
 	sequences map[step][]*lease
 	// jobs holds the attempts that may have committed each job.
 	jobs map[uint64][]*lease
+	// attempts holds every attempt, by its cell.
+	attempts map[*cellKey][]*lease
+	// granted holds the ids of their jobs.
+	granted  map[uint64]bool
+	imported bool
+
+	// The model, as far as the table has been replayed, and the latest listing that had no filter.
+	cells     map[*cellKey]*cell
+	cellOrder []*cell
+	lastWhole *read
 }
 
 type step struct {
@@ -48,7 +57,7 @@ type read struct {
 	version uint64
 	// list is nil for GetTable.
 	list    *tampv1.ListFilesRequest
-	runs    []*run
+	runs    []shownRun
 	scanned bool
 	step    step
 }
@@ -57,41 +66,6 @@ type read struct {
 type absence struct {
 	stamp
 	name *name
-}
-
-type cellKey struct {
-	partition string
-	window    int64
-}
-
-// A run is kept once, however many results, grants and listings hold it.
-type run struct {
-	files []file
-	// cell and position are as a listing or a grant first showed them.
-	cell     *cellKey
-	position uint64
-	takers   []*lease
-
-	// Set by Finish.
-	maker      *lease
-	replacedBy *lease
-	live       bool
-	// cut is the first that can have taken the run away, and lost is true if one took its rows.
-	cut   *cut
-	lost  bool
-	place place
-	// lastRead is the latest listing, in order of version, that showed the run.
-	lastRead *read
-	// readers is the listing that needs the run longest.
-	readers need
-}
-
-type file struct {
-	object         *object
-	minKey, maxKey string
-	bytes, rows    uint64
-	digest         uint64
-	hasDigest      bool
 }
 
 // Add takes one event. It keeps no reference to runs or rows, so a long history fits in memory.
@@ -139,7 +113,7 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 		use.progress = request.Renew.GetProgress()
 		c.lease(request.Renew.GetToken()).add(use)
 	case *tampv1.Call_Release:
-		use.release = true
+		use.release, use.failed = true, request.Release.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK
 		c.lease(request.Release.GetToken()).add(use)
 	case *tampv1.Call_Commit:
 		l := c.lease(request.Commit.GetToken())
@@ -180,10 +154,21 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	l.table.leases = append(l.table.leases, l)
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
+	l.table.granted[l.job] = true
+	l.merge, l.hasCuts = job.GetMerge(), len(job.GetCutKeys()) > 0
 	for _, input := range job.GetInputs() {
-		r := c.seeRun(at, input)
-		r.takers = append(r.takers, l)
-		l.inputs = append(l.inputs, r)
+		l.take(c.seeRun(at, input, !l.isPart()))
+	}
+}
+
+// take adds to an attempt's inputs.
+func (l *lease) take(r shownRun) {
+	if len(l.inputRuns) == 0 {
+		l.table.attempts[r.cell] = append(l.table.attempts[r.cell], l)
+	}
+	l.inputRuns, l.inputs = append(l.inputRuns, r), append(l.inputs, r.files...)
+	for _, f := range r.files {
+		f.takers = append(f.takers, l)
 	}
 }
 
@@ -194,16 +179,23 @@ func (c *Checker) addRead(at stamp, e *Read) {
 	}
 	r := &read{
 		stamp: at, version: e.GetTable().GetVersion(), list: e.GetList(), scanned: e.GetScanned(),
-		step: step{e.GetGet().GetProducer(), e.GetSequence()}, runs: make([]*run, len(e.GetRuns())),
+		step: step{e.GetGet().GetProducer(), e.GetSequence()}, runs: make([]shownRun, len(e.GetRuns())),
 	}
 	for i, listed := range e.GetRuns() {
-		r.runs[i] = c.seeRun(at, listed)
+		r.runs[i] = c.seeRun(at, listed, !hasKeyFilter(r.list))
 	}
 	t := c.seeTable(at, e.GetTable().GetId(), e.GetTable().GetSpec())
 	t.reads = append(t.reads, r)
 }
 
 func (c *Checker) addAdmin(at stamp, e *Admin) {
+	if table := cmp.Or(e.GetAlter().GetTable(), e.GetImport().GetTable(), e.GetCancel().GetTable(), e.GetSubmit().GetTable()); table != "" {
+		op := operation{stamp: at}
+		if removal := e.GetAlter().GetRemove(); removal != nil {
+			op.removed = c.object(removal.GetPath())
+		}
+		c.name(table).operations = append(c.name(table).operations, op)
+	}
 	switch request := e.GetRequest().(type) {
 	case *Admin_Create:
 		if e.GetTable() != nil {
@@ -246,7 +238,7 @@ func (c *Checker) table(id uint64) *table {
 	if t == nil {
 		t = &table{
 			id: id, dropSent: never, seen: stamp{received: never}, dropped: stamp{received: never},
-			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{},
+			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{}, attempts: map[*cellKey][]*lease{}, cells: map[*cellKey]*cell{}, granted: map[uint64]bool{},
 		}
 		c.tables[id] = t
 		c.tableOrder = append(c.tableOrder, t)
@@ -266,64 +258,6 @@ func (c *Checker) seeTable(at stamp, id uint64, spec *tampv1.TableSpec) *table {
 		t.seen = at
 	}
 	return t
-}
-
-// seeRun records a run that the coordinator showed.
-func (c *Checker) seeRun(at stamp, shown *tampv1.Run) *run {
-	r, cell := c.run(shown.GetFiles()), cellKey{shown.GetPartition(), shown.GetWindow()}
-	if r.cell == nil {
-		r.cell, r.position = c.cellKey(cell), shown.GetPosition()
-	} else if *r.cell != cell || r.position != shown.GetPosition() {
-		c.violate(3, "run moved", by(at), "%v was at %d in cell %v, and is at %d in cell %v", r, r.position, *r.cell, shown.GetPosition(), cell)
-	}
-	return r
-}
-
-func (c *Checker) cellKey(key cellKey) *cellKey {
-	kept := c.cellKeys[key]
-	if kept == nil {
-		kept = new(key)
-		c.cellKeys[key] = kept
-	}
-	return kept
-}
-
-// run finds a run by every field of its files, so one that comes back altered is a different run.
-func (c *Checker) run(files []*tampv1.File) *run {
-	text := c.scratch[:0]
-	for _, f := range files {
-		text = appendField(appendField(text, f.GetPath()), f.GetBlob())
-		text = appendField(appendField(text, f.GetMinKey()), f.GetMaxKey())
-		text = binary.AppendUvarint(binary.AppendUvarint(text, f.GetBytes()), f.GetRows())
-		if f != nil && f.Digest != nil {
-			text = binary.LittleEndian.AppendUint64(text, f.GetDigest())
-		}
-	}
-	c.scratch = text
-	id := xxhash.Sum64(text)
-	r := c.runs[id]
-	if r == nil {
-		r = &run{files: make([]file, len(files))}
-		for i, f := range files {
-			r.files[i] = file{
-				object: c.object(f.GetPath()), minKey: string(f.GetMinKey()), maxKey: string(f.GetMaxKey()),
-				bytes: f.GetBytes(), rows: f.GetRows(), digest: f.GetDigest(), hasDigest: f != nil && f.Digest != nil,
-			}
-		}
-		c.runs[id] = r
-	}
-	return r
-}
-
-func appendField[T string | []byte](text []byte, field T) []byte {
-	return append(binary.AppendUvarint(text, uint64(len(field))), field...)
-}
-
-func (r *run) String() string {
-	if len(r.files) == 0 {
-		return "an empty run"
-	}
-	return "the run of " + r.files[0].object.path
 }
 
 func (t *table) String() string { return "table " + strconv.Quote(t.spec.GetName()) }

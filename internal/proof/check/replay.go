@@ -9,8 +9,8 @@ import (
 // called invalid, since "duplicate" would tell its writer that those rows are saved.
 
 func (r *result) differsFrom(other *result) bool {
-	a, b := totalOf(r.runs), totalOf(other.runs)
-	return a.rows != b.rows || a.digested == a.files && b.digested == b.files && a.digest != b.digest
+	a, b := totalOf(r.files), totalOf(other.files)
+	return a.rows != b.rows || a.digest.contradicts(b.digest)
 }
 
 // mayBeFalseReplay reports whether another ingest may have committed a use's step, with other rows, before its answer.

@@ -9,7 +9,9 @@ import (
 
 // A result is one content that was sent to be committed under a token.
 type result struct {
-	runs []*run
+	// files holds those of runs.
+	runs  []*run
+	files []*file
 	// cells are as the writer declared them, one for each run.
 	cells []*cellKey
 	drops drops
@@ -21,17 +23,18 @@ type result struct {
 	flaw string
 }
 
-type drops struct{ overwritten, tombstones, digest uint64 }
+type drops struct{ overwritten, tombstones, digest, columnDigest uint64 }
 
 func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 	d := request.GetDrops()
 	r := &result{
-		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDigest()},
+		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
 		first: stamp{sent: never},
 	}
 	for _, sent := range request.GetRuns() {
-		r.runs = append(r.runs, c.run(sent.GetFiles()))
+		run := c.run(sent.GetFiles())
+		r.runs, r.files = append(r.runs, run), append(r.files, run.files...)
 		r.cells = append(r.cells, c.cellKey(cellKey{sent.GetPartition(), sent.GetWindow()}))
 	}
 	for _, u := range l.uses {
@@ -44,9 +47,9 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 
 func (r *result) sameOutputs(other *result) bool { return slices.Equal(r.runs, other.runs) }
 
-// wasShown reports whether a listing or a grant held one of the result's runs.
+// wasShown reports whether a listing or a grant held one of the result's files.
 func (r *result) wasShown() bool {
-	return slices.ContainsFunc(r.runs, func(out *run) bool { return out.cell != nil })
+	return slices.ContainsFunc(r.files, func(out *file) bool { return out.cell != nil })
 }
 
 // flawOf is the checker's own reading of what makes a result sound.
@@ -65,6 +68,8 @@ func (l *lease) flawOf(r *result) string {
 				return "a path is not the lease's prefix and a plain name"
 			case f.rows == 0 || f.bytes == 0:
 				return "a file is empty"
+			case f.tombstones.value > f.rows:
+				return "a file has more tombstones than rows"
 			case named[f.object]:
 				return "a path is given twice"
 			case f.minKey > f.maxKey || i > 0 && f.minKey <= out.files[i-1].maxKey:
@@ -79,7 +84,7 @@ func (l *lease) flawOf(r *result) string {
 		}
 		return ""
 	}
-	in, out := totalOf(l.inputs), totalOf(r.runs)
+	in, out := totalOf(l.inputs), totalOf(r.files)
 	dropped := r.drops.overwritten + r.drops.tombstones
 	switch {
 	case len(r.runs) > 1 || r.step != (step{}):
@@ -88,7 +93,9 @@ func (l *lease) flawOf(r *result) string {
 		return "the outputs are outside the inputs' key range"
 	case in.rows != out.rows+dropped:
 		return "the rows do not add up"
-	case in.digested == in.files && (out.digested < out.files || in.digest != out.digest+r.drops.digest):
+	case in.digest.set && !in.columnDigest.set && !out.digest.set, in.columnDigest.set && !out.columnDigest.set && !out.digest.set:
+		return "an output has no digest, although every input has one"
+	case in.digest.contradicts(out.digest.plus(optional{r.drops.digest, true})), in.columnDigest.contradicts(out.columnDigest.plus(optional{r.drops.columnDigest, true})):
 		return "the digests do not add up"
 	case r.drops != (drops{}) && !l.table.newestWins():
 		return "an append-only table loses rows"
@@ -102,30 +109,6 @@ func validName(name string) bool {
 	return name != "" && len(name) <= 64 && !strings.ContainsFunc(name, func(r rune) bool {
 		return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '.' && r != '_' && r != '-'
 	})
-}
-
-type total struct {
-	files, digested     int
-	bytes, rows, digest uint64
-	minKey, maxKey      string
-}
-
-func totalOf(runs []*run) total {
-	var t total
-	for _, r := range runs {
-		for _, f := range r.files {
-			if t.files == 0 || f.minKey < t.minKey {
-				t.minKey = f.minKey
-			}
-			if f.hasDigest {
-				t.digested++
-			}
-			t.files++
-			t.maxKey = max(t.maxKey, f.maxKey)
-			t.bytes, t.rows, t.digest = t.bytes+f.bytes, t.rows+f.rows, t.digest+f.digest
-		}
-	}
-	return t
 }
 
 // checkProducers checks that each step of a producer commits once and in order, and reads back so.

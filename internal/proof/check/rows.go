@@ -11,88 +11,157 @@ type row struct {
 	tombstone bool
 }
 
-// contents is what a scan of one cell returns.
+// contents is the model of one cell: what a scan must return, given all that was ingested.
 type contents struct {
-	// newest holds each key's newest row, for a newest-wins table.
-	newest map[string]placedRow
+	// newest holds each key's newest row, for a newest-wins table. It holds several only while the history does not
+	// show which of their runs came last.
+	newest map[string][]arrivedRow
 	// counts holds how often each row occurs, for an append-only table.
 	counts map[row]int
 	// unknown is true if the rows of some file were not recorded.
 	unknown bool
 }
 
-type placedRow struct {
+type arrivedRow struct {
 	row
-	position uint64
+	in *arrival
 }
 
-func (c *contents) add(r *run, newestWins bool) {
-	if c.newest == nil {
-		c.newest, c.counts = map[string]placedRow{}, map[row]int{}
+// before reports whether a run is known to have been ingested before another of its cell.
+func (a *arrival) before(b *arrival) bool {
+	switch x, y := a.lease, b.lease; {
+	case x == y:
+		return a.index < b.index
+	case x.version != 0 && y.version != 0 && x.version != y.version:
+		return x.version < y.version
+	case x.acknowledged.received < y.result.first.sent:
+		return true
 	}
-	for _, f := range r.files {
+	return a.position != 0 && a.position < b.highestPlace().position
+}
+
+func (c *contents) add(a *arrival, newestWins bool) {
+	if c.newest == nil {
+		c.newest, c.counts = map[string][]arrivedRow{}, map[row]int{}
+	}
+	for _, f := range a.files {
 		if f.object.contents == nil {
 			c.unknown = true
 			return
 		}
-		for _, row := range f.object.contents.rows {
-			if !newestWins {
-				c.counts[row]++
-			} else if r.position >= c.newest[row.key].position {
-				c.newest[row.key] = placedRow{row, r.position}
+		for _, r := range f.object.contents.rows {
+			switch {
+			case f.hasLost(keyRange{r.key, r.key}):
+			case !newestWins:
+				c.counts[r]++
+			case !slices.ContainsFunc(c.newest[r.key], func(other arrivedRow) bool { return a.before(other.in) }):
+				rivals := slices.DeleteFunc(c.newest[r.key], func(other arrivedRow) bool { return other.in.before(a) })
+				c.newest[r.key] = append(rivals, arrivedRow{r, a})
 			}
 		}
 	}
 }
 
-// firstUnmatched returns the least key that c holds and other does not hold alike.
-func (c *contents) firstUnmatched(other *contents) (string, bool) {
-	keys := map[string]bool{}
-	for key, mine := range c.newest {
-		if theirs, ok := other.newest[key]; !mine.tombstone && (!ok || theirs.row != mine.row) {
-			keys[key] = true
+// A scan is what a reader gets from some runs of one cell.
+type scan struct {
+	newest  map[string]row
+	counts  map[row]int
+	unknown bool
+}
+
+func scanOf(runs []shownRun, newestWins bool) scan {
+	s := scan{newest: map[string]row{}, counts: map[row]int{}}
+	for _, shown := range runs {
+		for _, f := range shown.files {
+			if f.object.contents == nil {
+				return scan{unknown: true}
+			}
+			for _, r := range f.object.contents.rows {
+				if newestWins {
+					s.newest[r.key] = r
+				} else {
+					s.counts[r]++
+				}
+			}
 		}
 	}
-	for row, count := range c.counts {
-		if other.counts[row] != count {
-			keys[row.key] = true
+	return s
+}
+
+// wrongKeys returns, in order, the keys of which a scan has not what the model has.
+func (c *contents) wrongKeys(got scan) []string {
+	wrong := map[string]bool{}
+	for key, candidates := range c.newest {
+		found, ok := got.newest[key]
+		absent := !ok || found.tombstone
+		if !slices.ContainsFunc(candidates, func(want arrivedRow) bool { return want.row == found && ok || want.tombstone && absent }) {
+			wrong[key] = true
 		}
 	}
-	if len(keys) == 0 {
-		return "", false
+	for key, found := range got.newest {
+		if !found.tombstone && c.newest[key] == nil {
+			wrong[key] = true
+		}
 	}
-	return slices.Min(slices.Collect(maps.Keys(keys))), true
+	for _, counts := range []map[row]int{c.counts, got.counts} {
+		for r := range counts {
+			if c.counts[r] != got.counts[r] {
+				wrong[r.key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(wrong))
 }
 
 // checkRows compares a scan through a listing's files with a scan through all that was ever ingested.
 func (p *replay) checkRows(r *read) {
-	for _, cell := range p.order {
-		if !coversCell(r.list, cell.key) {
+	listed := r.byCell()
+	for _, cell := range p.table.cellOrder {
+		if !coversCell(r.list, *cell.key) {
 			continue
 		}
 		if cell.recount {
 			cell.rows, cell.folded, cell.recount = contents{}, 0, false
 		}
 		for _, ingested := range cell.ingested[cell.folded:] {
-			if !ingested.lost {
-				cell.rows.add(ingested, p.table.newestWins())
-			}
+			cell.rows.add(ingested, p.table.newestWins())
 		}
 		cell.folded = len(cell.ingested)
-		var got contents
-		cell.runs.Scan(func(live *run) bool {
-			got.add(live, p.table.newestWins())
-			return true
-		})
+		got := scanOf(listed[cell.key], p.table.newestWins())
 		if got.unknown || cell.rows.unknown {
-			p.violate(3, "history", by(r.stamp), "a listing is marked as scanned, but rows of cell %v were not recorded", cell.key)
+			p.violate(3, "history", by(r.stamp), "a listing is marked as scanned, but rows of cell %v were not recorded", *cell.key)
 			continue
 		}
 		p.report.Verified["rows"] += len(got.newest) + len(got.counts)
-		if key, found := cell.rows.firstUnmatched(&got); found {
-			p.violate(3, "wrong rows", by(r.stamp), "a scan of version %d of %v loses or changes key %q in cell %v", r.version, p.table, key, cell.key)
-		} else if key, found := got.firstUnmatched(&cell.rows); found {
-			p.violate(3, "wrong rows", by(r.stamp), "a scan of version %d of %v has key %q in cell %v, which is deleted or was never written", r.version, p.table, key, cell.key)
+		wrong := cell.rows.wrongKeys(got)
+		if len(wrong) == 0 {
+			continue
+		}
+		p.violate(3, "wrong rows", by(r.stamp), "a scan of version %d of %v loses, revives or changes key %q in cell %v, and %d more", r.version, p.table, wrong[0], *cell.key, len(wrong)-1)
+		if f, key := cell.inventedRow(listed[cell.key]); f != nil {
+			p.violate(15, "value changed", by(f.object.contents.at, r.stamp), "%v has a row of key %q that nobody wrote", f, key)
 		}
 	}
+}
+
+// inventedRow returns a listed file with a row that was never ingested into the cell, and that row's key.
+func (c *cell) inventedRow(listed []shownRun) (*file, string) {
+	written := map[row]bool{}
+	for _, a := range c.ingested {
+		for _, f := range a.files {
+			for _, r := range f.object.contents.rows {
+				written[r] = true
+			}
+		}
+	}
+	for _, shown := range listed {
+		for _, f := range shown.files {
+			for _, r := range f.object.contents.rows {
+				if !written[r] {
+					return f, r.key
+				}
+			}
+		}
+	}
+	return nil, ""
 }

@@ -9,12 +9,12 @@ import (
 type object struct {
 	path     string
 	contents *objectRows
-	// run is the one that may have committed the object.
-	run *run
+	// file is the one that may have committed the object.
+	file *file
 	// importer is set if Tamp did not name the object, and released once an operator may have let it go.
 	importer *lease
 	released *stamp
-	// replacement is the first request to replace that run.
+	// replacement is the first request to replace that file.
 	replacement *stamp
 }
 
@@ -118,7 +118,7 @@ func (c *Checker) checkStore() {
 }
 
 func (c *Checker) checkRemoval(r removal) {
-	l, made := c.issuer(r.object.path), r.object.run
+	l, made := c.issuer(r.object.path), r.object.file
 	if released := r.object.released; r.object.importer != nil {
 		if l = r.object.importer; released == nil || r.at < released.sent || !l.certain && !l.applied {
 			c.violate(11, "imported object deleted", by(r.stamp), "%s was deleted at %v, and no operator had released it", r.object.path, r.at)
@@ -130,7 +130,7 @@ func (c *Checker) checkRemoval(r removal) {
 		c.violate(11, "foreign object deleted", by(r.stamp), "%s is under no lease's prefix", r.object.path)
 		return
 	}
-	if made == nil || !made.maker.certain && !made.maker.applied {
+	if !made.committed() {
 		if r.at < c.heldUntil(l) {
 			c.violate(11, "open output deleted", by(l.lastOpen, r.stamp), "%s was deleted at %v, while %v could still commit it", r.object.path, r.at, l.token)
 		}
@@ -146,14 +146,14 @@ func (c *Checker) checkRemoval(r removal) {
 	}
 }
 
-// replacedFrom is the earliest time at which a committed run can have left its table.
-func (r *run) replacedFrom() time.Duration {
-	from := r.maker.table.dropSent
-	if r.cut != nil {
-		from = min(from, r.cut.sent)
+// replacedFrom is the earliest time at which a committed file can have left its table.
+func (f *file) replacedFrom() time.Duration {
+	from := f.maker.table.dropSent
+	if f.cut != nil {
+		from = min(from, f.cut.sent)
 	}
-	winner := certainOf(r.takers)
-	for _, l := range r.takers {
+	winner := certainOf(f.takers)
+	for _, l := range f.takers {
 		if l.result != nil && (winner == nil || l == winner) {
 			from = min(from, l.result.first.sent)
 		}
@@ -171,10 +171,10 @@ func (c *Checker) checkInventory(inv inventory) {
 			continue
 		}
 		o := c.objects[path]
-		if orphan := o == nil || o.run == nil || !o.run.maker.certain; orphan && c.overriddenFrom(l) != never {
+		if orphan := o == nil || o.file == nil || !o.file.maker.certain; orphan && c.overriddenFrom(l) != never {
 			continue
 		}
-		if o == nil || o.run == nil || o.run.replacedBy != nil || o.run.lost || l.table.dropped.answered() {
+		if o == nil || o.file == nil || o.file.replacedBy != nil || o.file.dropped || l.table.dropped.answered() {
 			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
 		}
 	}
@@ -182,11 +182,9 @@ func (c *Checker) checkInventory(inv inventory) {
 		if !l.certain || l.kind == pin {
 			continue
 		}
-		for _, r := range l.result.runs {
-			for _, f := range r.files {
-				if !stored[f.object.path] && r.replacedFrom() == never {
-					c.violate(11, "live file missing", by(l.result.first, inv.stamp), "%s is live, and is not in the store", f.object.path)
-				}
+		for _, f := range l.result.files {
+			if !stored[f.object.path] && f.replacedFrom() == never {
+				c.violate(11, "live file missing", by(l.result.first, inv.stamp), "%s is live, and is not in the store", f.object.path)
 			}
 		}
 	}

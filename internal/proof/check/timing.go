@@ -32,7 +32,14 @@ type fault struct {
 // recorded from its first poll, so this can be far longer than a poll's wait.
 type idlePoll struct {
 	stamp
-	formats []string
+	formats     []string
+	honoursCuts bool
+}
+
+// An ability is what a job needs of a slot.
+type ability struct {
+	format string
+	cuts   bool
 }
 
 // A deadline is a wait in shard time that began no earlier than from.
@@ -71,27 +78,34 @@ func (c *Checker) addPoll(at stamp, poll *tampv1.PollRequest, answer *tampv1.Ans
 		c.faults = append(c.faults, fault{stamp: at, effect: Effect_EFFECT_OVERLOAD})
 	}
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
-		c.idle = append(c.idle, idlePoll{at, poll.GetFormats()})
+		c.idle = append(c.idle, idlePoll{at, poll.GetFormats(), poll.GetHonoursCuts()})
 	}
 }
 
-// A waitingRoom holds one format's idle polls in the order sent. Each is paired with the poll,
+// A waitingRoom holds the idle polls of one ability, in the order sent. Each is paired with the poll,
 // among those sent up to then, that was answered last.
 type waitingRoom []struct {
 	sent    time.Duration
 	longest stamp
 }
 
-func (c *Checker) waitingRooms() map[string]waitingRoom {
+func (room waitingRoom) with(poll stamp) waitingRoom {
+	longest := poll
+	if len(room) > 0 && room[len(room)-1].longest.received > poll.received {
+		longest = room[len(room)-1].longest
+	}
+	return append(room, waitingRoom{{poll.sent, longest}}...)
+}
+
+func (c *Checker) waitingRooms() map[ability]waitingRoom {
 	slices.SortStableFunc(c.idle, func(a, b idlePoll) int { return cmp.Compare(a.sent, b.sent) })
-	rooms := map[string]waitingRoom{}
+	rooms := map[ability]waitingRoom{}
 	for _, poll := range c.idle {
 		for _, format := range poll.formats {
-			longest := poll.stamp
-			if room := rooms[format]; len(room) > 0 && room[len(room)-1].longest.received > poll.received {
-				longest = room[len(room)-1].longest
+			rooms[ability{format, false}] = rooms[ability{format, false}].with(poll.stamp)
+			if poll.honoursCuts {
+				rooms[ability{format, true}] = rooms[ability{format, true}].with(poll.stamp)
 			}
-			rooms[format] = append(rooms[format], waitingRoom{{poll.sent, longest}}...)
 		}
 	}
 	return rooms
@@ -100,49 +114,29 @@ func (c *Checker) waitingRooms() map[string]waitingRoom {
 func (c *Checker) checkTimeBounds() {
 	rooms := c.waitingRooms()
 	for _, l := range c.leaseOrder {
+		for _, u := range l.uses {
+			if u.failed && l.kind == attempt {
+				c.failures = append(c.failures, failure{u.stamp, l.table})
+			}
+		}
+	}
+	slices.SortStableFunc(c.failures, func(a, b failure) int { return cmp.Compare(a.sent, b.sent) })
+	for _, l := range c.leaseOrder {
 		if l.kind != attempt || len(l.inputs) == 0 {
 			continue
 		}
-		room := rooms[l.table.spec.GetFormat()]
-		if ready, ok := c.readySince(l); ok {
-			c.checkStart(9, room, l, ready, ready.received, l)
+		room := rooms[ability{l.table.spec.GetFormat(), l.mayNeedCuts()}]
+		if l.attempt == 1 {
+			c.verified("first attempts")
+		}
+		if ready := c.readySince(l); ready.at < never {
+			c.checkStart(9, room, l, ready.cause, ready.at, l)
 		}
 		if heard, ok := l.abandonedAt(); ok {
 			c.checkStart(7, room, l, heard, heard.received+l.duration, l.successor())
 		}
 	}
 	c.checkCommitLatency()
-}
-
-// readySince returns the commit after which a job was plainly possible, whatever the planner's finer
-// rules: its inputs are a full set of ingested runs, of like size, that no job held before,
-// and whatever lay between them has been removed.
-func (c *Checker) readySince(l *lease) (stamp, bool) {
-	var ready stamp
-	smallest, largest := ^uint64(0), uint64(0)
-	for _, input := range l.inputs {
-		if input.maker == nil || input.maker.kind != ingest || len(input.takers) > 1 {
-			return ready, false
-		}
-		if input.maker.acknowledged.received > ready.received {
-			ready = input.maker.acknowledged
-		}
-		size := totalOf([]*run{input}).bytes
-		smallest, largest = min(smallest, size), max(largest, size)
-	}
-	for _, k := range l.table.cuts {
-		if k.cells == nil && k.acknowledged.received > ready.received && l.surrounds(c.object(k.request.GetRemove().GetPath()).run) {
-			ready = k.acknowledged
-		}
-	}
-	full := len(l.inputs) >= int(l.table.spec.GetPolicy().GetFanIn())
-	return ready, full && l.attempt == 1 && ready.answered() && largest <= 2*smallest
-}
-
-// surrounds reports whether a run was seen in a job's cell, between its first and last inputs.
-func (l *lease) surrounds(r *run) bool {
-	first, last := l.inputs[0], l.inputs[len(l.inputs)-1]
-	return r != nil && r.cell != nil && *r.cell == *first.cell && first.position < r.position && r.position < last.position
 }
 
 // abandonedAt returns the last sign of life of a first attempt that ran out. Later ones may back off.
@@ -179,7 +173,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		bound, grown = longer, longer > bound
 	}
 	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) ||
-		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || min(l.table.dropSent, l.name.altered) < bound {
+		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound || promise == 7 && l.name.altered < bound {
 		return
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
@@ -194,11 +188,35 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 	if promise == 9 && bound == due+startBound && wait.Length() > c.report.SlowestStart.Length() {
 		c.report.SlowestStart = wait
 	}
+	neighbour := c.failureBeside(l.table, due, bound)
 	if started <= bound {
 		c.verified("timely " + kind + "s")
+		if neighbour != nil {
+			c.verified("timely " + kind + "s beside a failing table")
+		}
 	} else if idle.received > bound {
+		if neighbour != nil && promise == 9 {
+			c.violateBound(13, "held up by another table", wait, by(cause, neighbour.stamp), "a job of %v started late while those of %v failed", l.table, neighbour.table)
+		}
 		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "a job of %v was due at %v, and had not started by %v although a slot was idle", l.table, due, bound)
 	}
+}
+
+// A failure is the release of an attempt that did not work.
+type failure struct {
+	stamp
+	table *table
+}
+
+// failureBeside returns a failure in another table, during a wait or in the second before it, or nil.
+func (c *Checker) failureBeside(t *table, from, to time.Duration) *failure {
+	first := sort.Search(len(c.failures), func(i int) bool { return c.failures[i].sent >= from-time.Second })
+	for i := first; i < len(c.failures) && c.failures[i].sent <= to; i++ {
+		if c.failures[i].table != t {
+			return &c.failures[i]
+		}
+	}
+	return nil
 }
 
 // checkCommitLatency times each attempt's result from its first send to its first verdict. Tables

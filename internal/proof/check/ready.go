@@ -1,0 +1,159 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Promise 9 times a job from the change that made it possible. The checker does not know the planner's rules, so it
+// takes the last change that can have done so under any of them. That errs on the late side, and so blames no
+// planner that is on time.
+
+const defaultQuiet = 10 * time.Minute
+
+// A moment is a change to a table, or the end of a wait that began with one.
+type moment struct {
+	cause stamp
+	at    time.Duration
+}
+
+func (m *moment) notBefore(cause stamp, at time.Duration) {
+	if at > m.at {
+		*m = moment{cause, at}
+	}
+}
+
+// readySince returns a time by which a job was possible. That is never if the history does not show one.
+func (c *Checker) readySince(l *lease) moment {
+	unknown := moment{at: never}
+	if l.attempt != 1 || l.replacement || l.mayBePurge() {
+		return unknown
+	}
+	var ready moment
+	for _, input := range l.inputs {
+		if input.maker == nil || input.place.cell == nil || slices.ContainsFunc(input.takers, l.follows) {
+			return unknown
+		}
+		ready.notBefore(input.maker.acknowledged, input.maker.acknowledged.received)
+	}
+	cell, granted := l.inputs[0].place.cell, l.granted.received
+	// A job that did not wait for quiet, and is no part, can have waited only for what is older than it or inside it.
+	upTo := l.inputRuns[len(l.inputRuns)-1].position
+	if quiet := l.table.quietSince(cell, granted); quiet.at > ready.at && !l.isFullBlock(cell) {
+		ready, upTo = quiet, ^uint64(0)
+	} else if l.isPart() {
+		upTo = ^uint64(0)
+	}
+	for _, other := range l.table.attempts[cell.key] {
+		if other != l && other.inputRuns[0].position <= upTo {
+			if end := c.endOf(other, granted); end.at != 0 {
+				ready.notBefore(end.cause, end.at)
+			}
+		}
+	}
+	if call, ok := l.name.lastOperated(granted, cell.key, upTo); ok {
+		ready.notBefore(call, call.received)
+	}
+	return ready
+}
+
+// follows reports whether another attempt was granted before this one.
+func (l *lease) follows(other *lease) bool { return other.token.counter < l.token.counter }
+
+// mayBePurge reports whether a job may have waited for its tombstones to grow old.
+func (l *lease) mayBePurge() bool {
+	period := millis(l.table.spec.GetPolicy().GetPurgeMs())
+	return l.mayDropTombstones && l.table.newestWins() && period != 0 && period/2 < l.granted.received
+}
+
+// endOf returns by when an attempt had freed or replaced its inputs, if it can have done so before a time.
+func (c *Checker) endOf(l *lease, before time.Duration) moment {
+	switch {
+	case l.result != nil && l.result.first.sent < before:
+		return moment{l.acknowledged, l.acknowledged.received}
+	case min(c.earliest(l.expiry), l.givenUp) > before:
+		return moment{}
+	}
+	for _, u := range l.uses {
+		if u.saysLost() {
+			return moment{u.stamp, u.received}
+		}
+	}
+	heard, _ := l.abandonedAt()
+	return moment{heard, heard.received + l.duration}
+}
+
+// quietSince returns the last moment before a time at which a cell may have become quiet.
+func (t *table) quietSince(c *cell, before time.Duration) (last moment) {
+	quiet := cmp.Or(millis(t.spec.GetPolicy().GetQuietMs()), defaultQuiet)
+	for i, a := range c.ingested {
+		from := a.lease.result.first.sent + quiet - rounding
+		if from > before {
+			continue
+		}
+		// An ingest that surely came in between began the wait again.
+		later := c.ingested[i+1 : min(i+4, len(c.ingested))]
+		if !slices.ContainsFunc(later, func(b *arrival) bool { return a.before(b) && b.lease.acknowledged.received < from }) {
+			last.notBefore(a.lease.acknowledged, a.lease.acknowledged.received+quiet)
+		}
+	}
+	return last
+}
+
+// isFullBlock reports whether a job's inputs are ingested runs of like size, and one of the sets into which the
+// fan-in divides its cell's ingests. Such a job never waits for quiet.
+func (l *lease) isFullBlock(c *cell) bool {
+	fanIn := int(l.table.spec.GetPolicy().GetFanIn())
+	if len(l.inputRuns) != fanIn || len(l.table.cuts) > 0 || l.table.imported || slices.ContainsFunc(l.inputs, func(f *file) bool { return f.maker.kind != ingest }) {
+		return false
+	}
+	older, inside, smallest, largest := 0, 0, ^uint64(0), uint64(0)
+	for _, a := range c.ingested {
+		switch {
+		case a.position == 0:
+			return false
+		case a.position < l.inputRuns[0].position:
+			older++
+		case a.position <= l.inputRuns[fanIn-1].position:
+			size := totalOf(a.files).bytes
+			inside, smallest, largest = inside+1, min(smallest, size), max(largest, size)
+		}
+	}
+	return older%fanIn == 0 && inside == fanIn && largest <= 2*smallest
+}
+
+// An operation is an operator's call that may let a job start: a change of policy, a resume, a cancel and the like.
+type operation struct {
+	stamp
+	// removed is set if it takes out one file.
+	removed *object
+}
+
+// lastOperated returns the answer by which every operation that was sent before a time had taken effect, or failed.
+// It passes over the removal of a file in another cell, or above a position.
+func (n *name) lastOperated(before time.Duration, in *cellKey, upTo uint64) (answer stamp, found bool) {
+	var lastSent time.Duration
+	for _, op := range n.operations {
+		if f := op.removed.committedFile(); f != nil && f.cell != nil && (f.cell != in || f.highest > upTo) {
+			continue
+		}
+		if op.sent < before {
+			lastSent, found = max(lastSent, op.sent), true
+		}
+	}
+	answer.received = never
+	for _, op := range n.operations {
+		if op.sent >= lastSent && op.received < answer.received {
+			answer = op.stamp
+		}
+	}
+	return answer, found
+}
+
+func (o *object) committedFile() *file {
+	if o == nil {
+		return nil
+	}
+	return o.file
+}
