@@ -77,7 +77,7 @@ func (t *sideTable) writeRetained(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if table.GetRetention() == nil {
+	if table.GetRetention() == nil || table.GetRetention().GetPaused() {
 		retention := &tampv1.Retention{Seconds: retentionSeconds, Cutoff: time.Now().Unix() - retentionSeconds}
 		return t.alter(ctx, &tampv1.AlterTableRequest{Table: t.spec.GetName(), Retention: retention})
 	}

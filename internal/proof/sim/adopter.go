@@ -43,7 +43,7 @@ func (o *operator) importInto(spec *tampv1.TableSpec) {
 func (o *operator) oldRun(spec *tampv1.TableSpec, table uint64) *tampv1.Run {
 	prefix := fmt.Sprintf("old/%d-", len(o.store.imported))
 	u := (&holder{client: o.client, lease: &tampv1.Lease{Prefix: prefix}}).newUpload()
-	run := u.run((&writer{client: o.client}).rows(spec))
+	run := u.run(o.rows(o.Rand, spec))
 	for i, path := range u.paths {
 		o.store.objects[path], o.store.imported[path] = u.objects[i], table
 		o.recordAccess(o.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)

@@ -21,8 +21,9 @@ const (
 // package client does, and records each call from its first send to its answer.
 type client struct {
 	*process
-	name string
-	role func(*client)
+	name  string
+	role  func(*client)
+	build build
 
 	at      int
 	stream  *stream
@@ -40,7 +41,7 @@ type call struct {
 }
 
 func (w *world) startClient(name string, role func(*client)) {
-	c := &client{process: &process{world: w}, name: name, role: role, at: w.IntN(len(w.nodes))}
+	c := &client{process: &process{world: w}, name: name, role: role, build: w.drawBuild(name), at: w.IntN(len(w.nodes))}
 	w.clients = append(w.clients, c)
 	c.connect()
 	c.ping()

@@ -45,6 +45,12 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 func (o *operator) create(spec *tampv1.TableSpec) {
 	request := &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(o.ids[spec.GetName()])}
 	o.ask(&check.Admin{Request: &check.Admin_Create{Create: request}}, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: request}}, func(outcome *wire.Outcome) {
+		// A dropped table is forgotten after a while, and the refusal then gives the id to name.
+		if refusal := outcome.GetRefusal(); refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT && refusal.GetDroppedId() > request.GetDroppedId() {
+			o.ids[spec.GetName()] = refusal.GetDroppedId()
+			o.create(spec)
+			return
+		}
 		if outcome.GetTable() == nil {
 			o.fail("creating a table: %v", outcome)
 		}

@@ -33,13 +33,13 @@ func (o *operator) curate(spec *tampv1.TableSpec) {
 		o.reach("cells dropped")
 		request.Drop = cells
 	default:
-		runs := slices.DeleteFunc(o.peekRuns(spec), func(run *tampv1.Run) bool { return len(run.GetFiles()) > 1 })
+		runs := o.peekRuns(spec)
 		if len(runs) == 0 {
 			done()
 			return
 		}
 		o.reach("file removed")
-		request.Remove = &tampv1.FileRemoval{Path: pick(o.world, runs...).GetFiles()[0].GetPath(), Force: true}
+		request.Remove = &tampv1.FileRemoval{Path: pick(o.world, pick(o.world, runs...).GetFiles()...).GetPath(), Force: true}
 	}
 	o.dropped[o.ids[spec.GetName()]] = true
 	o.alter(request, done)

@@ -1,18 +1,13 @@
 package sim
 
 import (
-	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-// A cell has so few keys that runs overwrite and delete each other's all the time.
-const keysPerCell = 12
-
-func (w *world) key() []byte { return []byte{'a' + byte(w.IntN(keysPerCell))} }
 
 // anyTable favours the first table, which makes it hot.
 func (w *world) anyTable() *tampv1.TableSpec {
@@ -62,8 +57,13 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 		}
 		h.work(func() {
 			u := h.newUpload()
-			for range 1 + w.IntN(pick(w.world, 2, 2, 2, 8)) {
-				run := u.run(w.rows(spec))
+			// Most writers of a producer's step send the same rows, as a replay does.
+			random := w.Rand
+			if producer != "" && !w.oneIn(4) {
+				random = rand.New(rand.NewPCG(w.plan.genesis.GetClusterId(), request.GetSequence()))
+			}
+			for range 1 + random.IntN([]int{2, 2, 2, max(8, int(spec.GetPolicy().GetFanIn()))}[random.IntN(4)]) {
+				run := u.run(w.rows(random, spec))
 				run.Partition, run.Window = pick(w.world, "", "", "", "p"), pick[int64](w.world, 0, 0, 0, -3600)
 				request.Runs = append(request.Runs, run)
 			}
@@ -90,18 +90,6 @@ func isCommitted(kind tampv1.VerdictKind) bool {
 	return kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 }
 
-func (w *writer) rows(spec *tampv1.TableSpec) []*check.Row {
-	rows := make([]*check.Row, 2+w.IntN(2))
-	deleting := w.oneIn(3) && spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
-	for i := range rows {
-		rows[i] = &check.Row{Key: w.key(), Value: w.Uint64(), Tombstone: deleting}
-	}
-	slices.SortStableFunc(rows, byKey)
-	return slices.CompactFunc(rows, func(a, b *check.Row) bool { return byKey(a, b) == 0 })
-}
-
-func byKey(a, b *check.Row) int { return cmp.Compare(a.GetKey()[0], b.GetKey()[0]) }
-
 func startWorker(c *client) {
 	formats := []string{"rows", "columns"}
 	// Two workers of every format must be left to agree that a file is bad.
@@ -110,7 +98,7 @@ func startWorker(c *client) {
 	}
 	var poll func()
 	poll = func() {
-		request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000)}
+		request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
 		c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
 			if lease := a.GetLease(); lease == nil {
 				c.after(time.Duration(a.GetRefusal().GetRetryAfterMs())*ms, poll)
@@ -134,12 +122,18 @@ func (h *holder) attempt() {
 	if len(job.GetInputs()) == 1 {
 		h.reach("job of one run attempted")
 	}
+	if len(job.GetCutKeys()) > 0 && !h.build.claimsCuts {
+		h.fail("%s got cut keys, which it does not honour: %v", h.name, h.lease)
+	} else if len(job.GetCutKeys()) > 0 {
+		h.reach(map[bool]string{true: "cuts honoured", false: "cuts ignored"}[h.build.honoursCuts])
+	}
 	if h.store.outages > 0 {
 		h.after(50*ms, func() { h.release(tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "") })
 		return
 	}
 	if h.misbehaves() && h.oneIn(2) {
-		h.release(pick(h.world, tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED), "")
+		h.release(pick(h.world, tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED,
+			tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT), "")
 		return
 	}
 	var rows []*check.Row

@@ -58,6 +58,7 @@ func (w *world) settle() {
 		}
 		return ""
 	})
+	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
 	w.await(settleWithin, func() string {
 		w.hastenQuarantine()

@@ -117,17 +117,21 @@ func (h *holder) newUpload() *upload { return &upload{holder: h} }
 func (u *upload) run(rows []*check.Row) *tampv1.Run {
 	run := &tampv1.Run{}
 	for len(rows) > 0 {
-		n := min(len(rows), 2+u.IntN(12))
-		for n < len(rows) && byKey(rows[n-1], rows[n]) == 0 {
-			n++
-		}
+		n := u.fileEnd(rows)
 		o := &object{rows: rows[:n]}
 		f := &tampv1.File{
 			Path: fmt.Sprint(u.lease.GetPrefix(), len(u.paths)), Bytes: o.size(), Rows: uint64(n),
 			MinKey: rows[0].GetKey(), MaxKey: rows[n-1].GetKey(), Digest: new(uint64),
 		}
+		tombstones := uint64(0)
 		for _, row := range o.rows {
 			*f.Digest += row.GetValue()
+			if row.GetTombstone() {
+				tombstones++
+			}
+		}
+		if u.build.countsTombstones {
+			f.Tombstones = &tombstones
 		}
 		run.Files, u.paths, u.objects, rows = append(run.Files, f), append(u.paths, f.GetPath()), append(u.objects, o), rows[n:]
 	}

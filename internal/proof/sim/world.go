@@ -238,6 +238,11 @@ type plan struct {
 	curated bool
 	// In an archiving run, an operator asks for backups.
 	archiving bool
+	keyShape  keyShape
+	// In a cutting run, some workers honour cut keys.
+	cutting bool
+	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
+	calmFor time.Duration
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
@@ -273,14 +278,16 @@ func (w *world) drawPlan() *plan {
 	for id := range uint64(shape.nodes) {
 		p.genesis.Members = append(p.genesis.Members, &tampv1.Member{Id: id + 1, Name: fmt.Sprint("n", id+1)})
 	}
+	inParts := w.oneIn(3) && p.writers < 8
+	p.keyShape, p.cutting, p.calmFor = crowdedKeys, !w.oneIn(5), w.between(0, 8*time.Second)
+	if inParts {
+		p.keyShape = w.drawKeyShape()
+	}
 	for i := range int(shape.shards) + w.IntN(3) {
 		p.tables = append(p.tables, &tampv1.TableSpec{
 			Name: fmt.Sprint("t", i, "-", w.IntN(100)), Format: pick(w, "rows", "rows", "columns"),
 			MergeRule: pick(w, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY),
-			Policy: &tampv1.Policy{
-				FanIn: pick[uint32](w, 2, 3, 4, 10), QuietMs: pick[uint64](w, 300, 1500),
-				FullRunBytes: pick[uint64](w, 0, 0, 30*rowBytes), MaxBacklogRuns: pick[uint64](w, 0, 0, 12),
-			},
+			Policy:    w.drawPolicy(inParts),
 		})
 	}
 	// A run with only some kinds of fault goes deeper into each than a run with all.

@@ -435,7 +435,9 @@ type Job struct {
 	MayDropTombstones bool `protobuf:"varint,4,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
 	// Rising. No output may hold both a key below one of these and a key at or above it.
 	// Only a poll with honours_cuts is given a job that has any.
-	CutKeys       [][]byte `protobuf:"bytes,5,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	CutKeys [][]byte `protobuf:"bytes,5,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	// The id of the merge that the job is a part of, or 0. A part's inputs may be only some files of their runs.
+	Merge         uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Job) GetCutKeys() [][]byte {
 		return x.CutKeys
 	}
 	return nil
+}
+
+func (x *Job) GetMerge() uint64 {
+	if x != nil {
+		return x.Merge
+	}
+	return 0
 }
 
 type BeginIngestRequest struct {
@@ -1250,13 +1259,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1a\n" +
 	"\brevision\x18< \x01(\x04R\brevision\x12!\n" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
-	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xa0\x01\n" +
+	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xb6\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x06inputs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x06inputs\x12.\n" +
 	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
-	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\"*\n" +
+	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\x12\x14\n" +
+	"\x05merge\x18F \x01(\x04R\x05merge\"*\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\">\n" +
 	"\x10TakeBlockRequest\x12\x14\n" +

@@ -214,6 +214,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Merge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Merge))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.CutKeys) > 0 {
 		for iNdEx := len(m.CutKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CutKeys[iNdEx])
@@ -985,6 +992,9 @@ func (m *Job) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Merge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Merge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1828,6 +1838,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			m.CutKeys = append(m.CutKeys, make([]byte, postIndex-iNdEx))
 			copy(m.CutKeys[len(m.CutKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Merge", wireType)
+			}
+			m.Merge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Merge |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -146,7 +146,9 @@ type Policy struct {
 	// Tamp plans no jobs, and the engine submits its own.
 	OwnPlanner *bool `protobuf:"varint,10,opt,name=own_planner,json=ownPlanner,proto3,oneof" json:"own_planner,omitempty"`
 	// When slots are scarce, tables share them by time, in proportion to this. At most 1,000. Default 1.
-	Weight        uint32 `protobuf:"varint,70,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight uint32 `protobuf:"varint,70,opt,name=weight,proto3" json:"weight,omitempty"`
+	// A row under a tombstone leaves the table's files within this time. Default 24 hours.
+	PurgeMs       uint64 `protobuf:"varint,71,opt,name=purge_ms,json=purgeMs,proto3" json:"purge_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Policy) GetOwnPlanner() bool {
 func (x *Policy) GetWeight() uint32 {
 	if x != nil {
 		return x.Weight
+	}
+	return 0
+}
+
+func (x *Policy) GetPurgeMs() uint64 {
+	if x != nil {
+		return x.PurgeMs
 	}
 	return 0
 }
@@ -1135,7 +1144,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\x84\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\x9f\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1145,7 +1154,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\vown_planner\x18\n" +
 	" \x01(\bH\x00R\n" +
 	"ownPlanner\x88\x01\x01\x12\x16\n" +
-	"\x06weight\x18F \x01(\rR\x06weightB\x0e\n" +
+	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
+	"\bpurge_ms\x18G \x01(\x04R\apurgeMsB\x0e\n" +
 	"\f_own_planner\"\xba\x01\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -49,6 +49,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Weight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
 		i--
@@ -879,6 +886,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.Weight != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Weight))
 	}
+	if m.PurgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1357,6 +1367,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeMs", wireType)
+			}
+			m.PurgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A keyShape is how a run's writers choose their keys, each of which is one byte.
+type keyShape struct {
+	// There are so many keys. A run has at most maxRows of them, from a stretch of at most span.
+	keys, span, maxRows int
+	// With rising keys, the stretch moves up as time passes, so that most runs overlap few others.
+	rising bool
+}
+
+// With so few keys, runs overwrite and delete each other's all the time.
+var crowdedKeys = keyShape{keys: 12, span: 12, maxRows: 3}
+
+// drawKeyShape favours shapes whose files fall into several islands, as merges in parts need.
+func (w *world) drawKeyShape() keyShape {
+	return keyShape{keys: pick(w, 40, 200), span: pick(w, 6, 20, 200), maxRows: pick(w, 4, 12, 30), rising: w.oneIn(3)}
+}
+
+func (w *world) drawPolicy(inParts bool) *tampv1.Policy {
+	policy := &tampv1.Policy{
+		FanIn: pick[uint32](w, 2, 3, 4, 10), QuietMs: pick[uint64](w, 300, 1500), PurgeMs: pick[uint64](w, 0, 0, 3000),
+		FullRunBytes: pick[uint64](w, 0, 0, 30) * rowBytes, TargetFileBytes: pick[uint64](w, 0, 0, 13) * rowBytes,
+		MaxBacklogRuns: pick[uint64](w, 0, 0, 12),
+	}
+	if inParts {
+		policy.TargetFileBytes = pick[uint64](w, 2, 4, 8) * rowBytes
+		policy.FullRunBytes = pick[uint64](w, 2, 3, 8) * policy.GetTargetFileBytes()
+	}
+	if w.oneIn(8) {
+		policy.FanIn, policy.MaxBacklogRuns = 2+w.Uint32N(99), 0
+	}
+	return policy
+}
+
+func (w *world) key() []byte { return []byte{byte(1 + w.IntN(w.plan.keyShape.keys))} }
+
+// rows returns the sorted rows of an ingested run.
+func (w *world) rows(random *rand.Rand, spec *tampv1.TableSpec) []*check.Row {
+	shape := w.plan.keyShape
+	span := min(shape.span, shape.keys)
+	first := random.IntN(shape.keys - span + 1)
+	rows := make([]*check.Row, 2+random.IntN(shape.maxRows-1))
+	if shape.rising {
+		first = min(int(w.now/(50*ms)), shape.keys-span)
+	}
+	deleting := random.IntN(3) == 0 && spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+	for i := range rows {
+		rows[i] = &check.Row{Key: []byte{byte(1 + first + random.IntN(span))}, Value: random.Uint64(), Tombstone: deleting && random.IntN(4) > 0}
+	}
+	slices.SortStableFunc(rows, byKey)
+	return slices.CompactFunc(rows, func(a, b *check.Row) bool { return byKey(a, b) == 0 })
+}
+
+func byKey(a, b *check.Row) int { return cmp.Compare(a.GetKey()[0], b.GetKey()[0]) }
+
+// A build is what one life of a writer or a worker can do.
+type build struct {
+	// A worker may say that it honours cut keys, and then ignore them.
+	claimsCuts, honoursCuts bool
+	countsTombstones        bool
+}
+
+func (w *world) drawBuild(name string) build {
+	// One worker sets the standard, so that the run knows what to expect of a settled table.
+	if name == "worker0" {
+		return build{w.plan.cutting, w.plan.cutting, !w.oneIn(4)}
+	}
+	claims := w.plan.cutting && !w.oneIn(3)
+	return build{claims, claims && (w.weather.healed || !w.oneIn(4)), !w.oneIn(3)}
+}
+
+// fileEnd returns how many of some sorted rows go into the next file. Equal keys stay together.
+func (u *upload) fileEnd(rows []*check.Row) int {
+	job, n := u.lease.GetJob(), 2+u.IntN(12)
+	if job != nil {
+		n = int(min(u.lease.GetTable().GetPolicy().GetTargetFileBytes()/rowBytes, uint64(len(rows))))
+	}
+	for _, cut := range job.GetCutKeys() {
+		if at := slices.IndexFunc(rows, func(r *check.Row) bool { return string(r.GetKey()) >= string(cut) }); at > 0 && u.build.honoursCuts {
+			n = min(n, at)
+		}
+	}
+	n = min(max(n, 1), len(rows))
+	for n < len(rows) && byKey(rows[n-1], rows[n]) == 0 {
+		n++
+	}
+	return n
+}
