@@ -38,6 +38,9 @@ func (c *Checker) readySince(l *lease) moment {
 		ready.notBefore(input.maker.acknowledged, input.maker.acknowledged.received)
 	}
 	cell, granted := l.inputs[0].place.cell, l.granted.received
+	if !l.isFullBlock(cell) && len(l.table.cuts) == 0 || l.table.spec.GetPolicy().GetQuietMs() != 0 && len(l.table.cuts) > 0 {
+		return unknown // The planner still counts quiet from a cell's last merge.
+	}
 	// A job that did not wait for quiet, and is no part, can have waited only for what is older than it or inside it.
 	upTo := l.inputRuns[len(l.inputRuns)-1].position
 	if quiet := l.table.quietSince(cell, granted); quiet.at > ready.at && !l.isFullBlock(cell) {
