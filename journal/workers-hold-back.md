@@ -1,5 +1,8 @@
 # A failing worker holds back as a whole
 
+**Partly overturned.** The gate now shuts only for a store that is down. For failed merges the leader backs off from each pair of a
+worker and a table: see [backing off by table](backing-off-by-table.md).
+
 ## The problem
 
 Long polls give the next job to whoever is free, and a slot that fails at once is always free. In a store outage,

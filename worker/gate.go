@@ -13,7 +13,7 @@ const (
 	maxPause   = 4 * time.Second
 )
 
-// A gate holds a worker's slots back while the store is down, or the worker itself seems broken. It lets one
+// A gate holds a worker's slots back while the store is down. It lets one
 // through after each pause, so trouble costs one attempt a pause however many slots there are. A success opens it.
 type gate struct {
 	shut atomic.Bool

@@ -59,7 +59,7 @@ func (t *Task) OpenRange(ctx context.Context, file *tampv1.File, offset, length 
 	if offset < 0 || length < 0 || uint64(offset)+uint64(length) > file.GetBytes() {
 		return nil, &BadInputError{file.GetPath(), fmt.Errorf("%d bytes at offset %d lie outside its %d bytes", length, offset, file.GetBytes())}
 	}
-	in := &input{task: t, ctx: ctx, path: file.GetPath(), left: length}
+	in := &input{task: t, ctx: ctx, path: file.GetPath(), end: offset + length, left: length}
 	if length == 0 {
 		return io.NopCloser(in), nil
 	}
@@ -112,7 +112,8 @@ type input struct {
 	ctx  context.Context
 	path string
 	body io.ReadCloser
-	left int64
+	// The offset at which the range ends, and how far that is.
+	end, left int64
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -139,7 +140,7 @@ func (in *input) blame(err error) error {
 	case errors.Is(err, fs.ErrNotExist):
 		return &BadInputError{in.path, err}
 	}
-	return in.task.storeDown(in.ctx, err)
+	return in.task.storeDown(in.ctx, &readError{err, in.path, in.end - in.left})
 }
 
 type rangeReader struct {

@@ -29,9 +29,6 @@ const (
 	mergerGrace = 2 * time.Second
 	// After that, verdicts and releases get this long.
 	verdictGrace = 5 * time.Second
-	// A worker that fails this often in a row holds back. With a full disk or a broken merger it would
-	// otherwise be the fastest in the fleet, and spend the attempts of every job.
-	failuresInARow = 20
 )
 
 // Config describes a worker. Only Mergers is required.
@@ -58,8 +55,6 @@ type worker struct {
 	Config
 	firstLocation atomic.Pointer[tampv1.Store]
 	gate          gate
-	// failures counts failed merges since the last one that worked.
-	failures atomic.Int64
 }
 
 // Run takes and runs jobs until ctx ends. Then it declines its polls, hands running jobs back, waits a few
@@ -118,7 +113,6 @@ func (w *worker) serve(ctx context.Context, slot *client.Slot) error {
 			lease, err = slot.Next(ctx)
 			continue
 		}
-		w.failures.Store(0)
 		if w.gate.open() {
 			w.Logger.Info("a merge worked; no longer holding back")
 		}
@@ -142,36 +136,33 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())
 		}
 		if outage := task.outage.Load(); err != nil && outage != nil {
-			err = outage
+			err = task.blameStore(lease.Context(), outage)
 		}
 	}()
 	result, err = merger.Merge(lease.Context(), task)
 	if err == nil && slices.Contains(result.Files, nil) {
 		err = errors.New("the merger returned a nil file")
 	}
+	if err == nil {
+		err = checkResultSize(result.Files)
+	}
 	return result, err
 }
 
 // giveUp releases a failed attempt with the cause that decides what it costs the job.
 func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
-	release := &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}
+	release := releaseFor(err)
 	if ended := context.Cause(lease.Context()); ended != nil {
 		// Whatever the merger made of being interrupted, neither the job nor its files are at fault.
 		err, release = ended, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK}
 		if errors.Is(ended, client.ErrLeaseLost) {
 			w.warn("attempt given up", lease, err)
 		}
-	} else if _, down := errors.AsType[*StoreDownError](err); down {
-		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+	} else if release.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN {
 		if w.gate.close() {
 			w.warn("holding back until the object store serves", lease, err)
 		}
 	} else {
-		if bad, ok := errors.AsType[*BadInputError](err); ok {
-			release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.Path
-		} else if w.failures.Add(1) >= failuresInARow && w.gate.close() {
-			w.Logger.Warn("holding back until a merge works", "failures", failuresInARow)
-		}
 		w.warn("attempt failed", lease, err)
 	}
 	slot.Release(release)

@@ -7,9 +7,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -37,11 +40,19 @@ type store struct {
 	input   string
 	getErr  error
 	readErr error
-	down    atomic.Bool
-	objects sync.Map
+	// The errors are only for the objects that were not put.
+	servesOwn bool
+	down      atomic.Bool
+	objects   sync.Map
 }
 
-func (s *store) Get(_ context.Context, _ string, offset, length int64) (io.ReadCloser, error) {
+func (s *store) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if data, ok := s.objects.Load(path); ok && s.servesOwn {
+		return io.NopCloser(strings.NewReader(data.(string))), nil
+	}
 	var body io.Reader = io.NewSectionReader(strings.NewReader(s.input), offset, length)
 	if s.readErr != nil {
 		body = io.MultiReader(body, iotest.ErrReader(s.readErr))
@@ -183,11 +194,22 @@ func TestFailureIsReleasedWithItsCause(t *testing.T) {
 		"nil file": {&store{}, func(context.Context, *worker.Task) (worker.Result, error) {
 			return worker.Result{Files: []*tampv1.File{nil}}, nil
 		}, failed, "nil file"},
-		"damaged input":           {&store{input: "hello"}, blameInput, badInput, "corrupt"},
-		"missing input":           {&store{getErr: fs.ErrNotExist}, copyInput, badInput, "not exist"},
-		"short input":             {&store{input: "hel"}, copyInput, badInput, "shorter"},
-		"outage":                  {&store{getErr: errDown}, copyInput, storeDown, "503"},
-		"broken transfer":         {&store{input: "hel", readErr: io.ErrUnexpectedEOF}, copyInput, storeDown, "EOF"},
+		"damaged input":   {&store{input: "hello"}, blameInput, badInput, "corrupt"},
+		"missing input":   {&store{getErr: fs.ErrNotExist}, copyInput, badInput, "not exist"},
+		"short input":     {&store{input: "hel"}, copyInput, badInput, "shorter"},
+		"outage":          {&store{getErr: errDown}, copyInput, storeDown, "503"},
+		"broken transfer": {&store{input: "hel", readErr: io.ErrUnexpectedEOF}, copyInput, storeDown, "EOF"},
+		"refused input":   {&store{getErr: errDown, servesOwn: true}, copyInput, badInput, "serves other objects"},
+		"passing outage": {&store{input: "hel", readErr: errDown, servesOwn: true}, func(ctx context.Context, task *worker.Task) (worker.Result, error) {
+			ctx, cancel := context.WithTimeout(ctx, 0)
+			defer cancel()
+			_, err := task.Open(ctx, task.Job.GetInputs()[0].GetFiles()[0])
+			return worker.Result{}, err
+		}, storeDown, "deadline"},
+		"full disk": {&store{}, fail(&fs.PathError{Op: "write", Err: syscall.ENOSPC}), tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT, "no space"},
+		"too many files": {&store{}, func(context.Context, *worker.Task) (worker.Result, error) {
+			return worker.Result{Files: slices.Repeat([]*tampv1.File{{}}, 10_001)}, nil
+		}, tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE, "10001 files"},
 		"outage taken for damage": {&store{getErr: errDown}, blameInput, storeDown, "503"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -284,20 +306,32 @@ func TestStoreOutageCausesNoRetryStormAndEndsByItself(t *testing.T) {
 	})
 }
 
-func TestBrokenWorkerHoldsBack(t *testing.T) {
+// The cluster keeps a worker from the tables that it fails in. The worker must stay free for the others.
+func TestFailedMergesDoNotHoldAWorkerBack(t *testing.T) {
 	script(t, 1, nil, func(context.Context, *worker.Task) (worker.Result, error) {
-		return worker.Result{}, errors.New("no space left on device")
+		return worker.Result{}, errors.New("this merger cannot do that table")
 	}, func(t *testing.T, r rig) {
-		since := time.Now()
 		poll := r.Expect("poll")
+		since := time.Now()
 		for range 40 {
 			poll.Answer(scripted.Grant(1))
 			r.calls(t, 1)["release"][0].Answer(scripted.Verdict(late))
 			poll = r.calls(t, 1)["poll"][0]
 		}
-		if took := time.Since(since); took < 30*time.Second {
-			t.Fatalf("it failed 40 jobs in %v", took)
+		if took := time.Since(since); took > time.Second {
+			t.Fatalf("40 failed jobs kept it away for %v", took)
 		}
+	})
+}
+
+func TestABrokenScratchFolderIsTheWorkersFault(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	script(t, 1, nil, func(_ context.Context, task *worker.Task) (worker.Result, error) {
+		_, err := task.Create("out").Write(make([]byte, 64<<20))
+		return worker.Result{}, err
+	}, func(t *testing.T, r rig) {
+		r.Expect("poll").Answer(scripted.Grant(1))
+		r.released(t, tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT)
 	})
 }
 

@@ -1,0 +1,119 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The cause of a failed attempt decides what it costs. Only a job's own faults lead to splitting and
+// quarantine, so the worker looks into the faults that could be its own, or the store's, before it reports them.
+
+const (
+	// What the cluster takes in one commit, less room for the token and the drops.
+	maxResultBytes = 2<<20 - 1024
+	maxResultFiles = 10_000
+
+	probeName = "store-probe"
+	probeByte = '?'
+)
+
+// errResultTooLarge has the job's next attempt write larger files, and so fewer.
+var errResultTooLarge = errors.New("the result is too large for one commit")
+
+func checkResultSize(files []*tampv1.File) error {
+	size := (&tampv1.Run{Files: files}).SizeVT()
+	if size > maxResultBytes || len(files) > maxResultFiles {
+		return fmt.Errorf("%w: it has %d files and %d bytes of metadata", errResultTooLarge, len(files), size)
+	}
+	return nil
+}
+
+// A readError is a read that the store did not serve.
+type readError struct {
+	error
+	path   string
+	offset int64
+}
+
+func (e *readError) Unwrap() error { return e.error }
+
+// blameStore decides whether the store is down, or refuses just one input, as it does an archived object.
+// It is the input's fault if that read fails again between two reads of an object that this worker has
+// just written. The object is under the lease's prefix, so it is swept like any other orphan.
+func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
+	failed, ok := errors.AsType[*readError](outage)
+	if !ok {
+		return outage
+	}
+	probe := t.Path(probeName)
+	readsProbe := func() bool {
+		b, err := t.readByte(ctx, probe, 0)
+		return err == nil && b == probeByte
+	}
+	if t.store.Put(ctx, probe, bytes.NewReader([]byte{probeByte}), 1) != nil || !readsProbe() {
+		return outage
+	}
+	_, refusal := t.readByte(ctx, failed.path, failed.offset)
+	if refusal == nil || !readsProbe() {
+		return outage
+	}
+	return &BadInputError{failed.path, fmt.Errorf("the store serves other objects, but not this one: %w", refusal)}
+}
+
+func (t *Task) readByte(ctx context.Context, path string, offset int64) (byte, error) {
+	body, err := t.store.Get(ctx, path, offset, 1)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	var b [1]byte
+	_, err = io.ReadFull(body, b[:])
+	return b[0], err
+}
+
+// isLocalFault reports whether an error comes from this machine: it has run out of something, or its
+// temporary folder cannot be written.
+func isLocalFault(err error) bool {
+	for _, shortage := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, shortage) {
+			return true
+		}
+	}
+	_, onDisk := errors.AsType[*fs.PathError](err)
+	return onDisk && !canWriteScratch()
+}
+
+func canWriteScratch() bool {
+	f, err := os.CreateTemp("", "tamp-probe-")
+	if err != nil {
+		return false
+	}
+	_, err = f.Write([]byte{0})
+	return errors.Join(err, f.Close(), os.Remove(f.Name())) == nil
+}
+
+// releaseFor returns the release of an attempt that failed by itself, and was not interrupted.
+func releaseFor(err error) *tampv1.ReleaseRequest {
+	release := &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}
+	_, down := errors.AsType[*StoreDownError](err)
+	bad, isBad := errors.AsType[*BadInputError](err)
+	switch {
+	case down:
+		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+	case errors.Is(err, errResultTooLarge):
+		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE
+	case isLocalFault(err):
+		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT
+	case isBad:
+		release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.Path
+	}
+	return release
+}
