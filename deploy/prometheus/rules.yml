@@ -76,6 +76,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Nothing expires in some tables of shard {{ $labels.shard }}.", runbook: "runbook.md#retention-has-stalled"}
 
+      - alert: TampStoreIsNotItsOwn
+        expr: max by (job) (tamp_store_is_foreign) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The store is empty, rolled back or shared with a copy of the cluster.", runbook: "runbook.md#the-store-is-not-the-clusters-own"}
+
       - alert: TampBackupIsOverdue
         expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800
         for: 5m

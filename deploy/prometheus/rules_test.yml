@@ -38,6 +38,7 @@ tests:
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x120}
       - {series: 'tamp_replica_differs{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_stalled_retentions{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_store_is_foreign{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
@@ -53,6 +54,7 @@ tests:
           - {labels: '{alertname="TampBacklogGrows"}', value: 1}
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
+          - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}
           - {labels: '{alertname="TampRetentionHasStalled"}', value: 1}

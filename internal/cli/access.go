@@ -150,7 +150,7 @@ type credentialResumeCmd struct {
 }
 
 func (*credentialResumeCmd) Help() string {
-	return "The override may have lost revocations, so first repeat those that \"tamp credential list\" does not show."
+	return "Revocations that the override lost come back from the store first. In a cluster without a store, repeat those that \"tamp credential list\" does not show."
 }
 
 func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -24,53 +27,56 @@ type backupCmd struct {
 
 // vaultFlags find the backups through a cluster, or without one.
 type vaultFlags struct {
-	StoreEndpoint string `group:"With no cluster" placeholder:"URL" help:"The S3 server that holds the backups."`
-	Bucket        string `group:"With no cluster" default:"tamp" help:"Its bucket."`
-	StoreRegion   string `group:"With no cluster" placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
-	Root          string `group:"With no cluster" default:"tamp" help:"The root that was given at init."`
+	StoreEndpoint string `group:"Where the backups are" placeholder:"URL" help:"The S3 server that holds them. With this, no cluster is asked."`
+	Bucket        string `group:"Where the backups are" placeholder:"NAME" help:"Its bucket. Default: the cluster's, or with --store-endpoint, tamp."`
+	StoreRegion   string `group:"Where the backups are" placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
+	Root          string `group:"Where the backups are" placeholder:"FOLDER" help:"The root that was given at init. Default: the cluster's, or with --store-endpoint, tamp."`
 }
 
-func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (*backup.Vault, error) {
+// backups is a vault, and the cluster that it was found through. That is nil if the flags chose the place.
+type backups struct {
+	*backup.Vault
+	cluster *tampv1.Genesis
+}
+
+func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (backups, error) {
 	if f.StoreEndpoint != "" {
-		return backup.Open(&tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: f.Bucket}})
+		vault, err := backup.Open(&tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: cmp.Or(f.Bucket, "tamp")}})
+		return backups{Vault: vault}, err
 	}
 	var node *tampv1.NodeStatus
 	if err := cluster.stream(ctx, func(conn *connection) error { node = conn.node; return nil }); err != nil {
-		return nil, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
+		return backups{}, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
 	}
-	return openVault(node)
+	return f.openBeside(node)
 }
 
-func openVault(node *tampv1.NodeStatus) (*backup.Vault, error) {
+// openBeside opens the backups in a cluster's store: its own, unless the flags name another bucket or root.
+func (f vaultFlags) openBeside(node *tampv1.NodeStatus) (backups, error) {
 	options, err := storeOptions(node)
 	if err != nil {
-		return nil, err
+		return backups{}, err
 	}
-	return backup.Open(node.GetSettings(), options...)
+	settings := proto.CloneOf(node.GetSettings())
+	proto.Merge(settings, &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Region: f.StoreRegion, Bucket: f.Bucket}})
+	var found backups
+	if settings.Root == node.Settings.Root && settings.Store.Bucket == node.Settings.Store.Bucket {
+		found.cluster = node.GetGenesis()
+	}
+	found.Vault, err = backup.Open(settings, options...)
+	return found, err
 }
 
-// findBackup takes an id or "latest".
-func findBackup(ctx context.Context, vault *backup.Vault, name string) (backup.Info, error) {
-	if name != "latest" {
-		id, err := backup.ParseID(name)
-		if err != nil {
-			return backup.Info{}, usageError{err}
-		}
-		return vault.FindComplete(ctx, id)
+// find takes an id or "latest".
+func (b backups) find(ctx context.Context, name string) (backup.Info, error) {
+	if name == "latest" {
+		return b.Latest(ctx, b.cluster)
 	}
-	infos, err := vault.List(ctx)
+	id, err := backup.ParseID(name)
 	if err != nil {
-		return backup.Info{}, err
+		return backup.Info{}, usageError{err}
 	}
-	infos = slices.DeleteFunc(infos, func(in backup.Info) bool { return !in.Complete() })
-	if len(infos) == 0 {
-		return backup.Info{}, errors.New("found no complete backup; check --store-endpoint, --bucket and --root")
-	}
-	latest := infos[len(infos)-1]
-	if slices.ContainsFunc(infos, func(in backup.Info) bool { return in.ID.Cluster != latest.ID.Cluster }) {
-		return backup.Info{}, errors.New(`there are backups of several clusters, so "latest" could be the wrong one; give an id from "tamp backup list"`)
-	}
-	return latest, nil
+	return b.FindComplete(ctx, id)
 }
 
 // printBackupAge adds a row to the status of a cluster that has a store.
@@ -189,8 +195,8 @@ func (c *backupCheckCmd) Run(ctx context.Context, out *console) error {
 	return missingFiles(survey)
 }
 
-func surveyBackup(ctx context.Context, vault *backup.Vault, name string) (backup.Info, *backup.Survey, error) {
-	in, err := findBackup(ctx, vault, name)
+func surveyBackup(ctx context.Context, vault backups, name string) (backup.Info, *backup.Survey, error) {
+	in, err := vault.find(ctx, name)
 	if err != nil {
 		return in, nil, err
 	}

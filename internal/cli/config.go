@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/cli/verify"
+	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
+
+const moveTimeout = time.Hour
 
 type configCmd struct {
 	Show configShowCmd `cmd:"" default:"withargs" help:"Show the settings. This is the default."`
@@ -77,6 +77,7 @@ type configSetCmd struct {
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
 	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
+	AcceptStore     bool `commandLineOnly:"" help:"Take the store for this cluster's own as it is now, after it was rolled back or used by a copy of the cluster, and delete from it again."`
 	connectFlags
 	jsonFlag
 }
@@ -84,7 +85,7 @@ type configSetCmd struct {
 func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	change := c.settings()
 	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion, c.StoreEncryption, c.StoreEncryptionKey) != ""
-	if proto.Size(change) == 0 && !changesStore {
+	if proto.Size(change) == 0 && !changesStore && !c.AcceptStore {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
 	return c.stream(ctx, func(conn *connection) error {
@@ -99,65 +100,25 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 			if err := c.applyTo(change.Store); err != nil {
 				return err
 			}
-			if conn.hasStore() && cmp.Or(c.StoreEndpoint, c.StoreRegion) != "" && !c.AllowMissing {
-				if err := checkNewStore(ctx, conn, change.Store); err != nil {
-					return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
-				}
-			}
+		}
+		configure := conn.Configure
+		if c.AcceptStore || c.AllowMissing && changesStore {
+			configure = conn.AcceptStore
+		} else if c.StoreEndpoint != "" {
+			// The cluster looks for every live file first.
+			conn.timeout = max(conn.timeout, moveTimeout)
 		}
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		settings, err := conn.Configure(ctx, change)
+		settings, err := configure(ctx, change)
+		if c.StoreEndpoint != "" && client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
+		}
 		if err != nil {
 			return err
 		}
 		return printSettings(out, settings, c.JSON)
 	})
-}
-
-// checkNewStore comes first because the cluster takes what a store lacks for deleted. It would quarantine
-// the tables' runs, and let go of the backups' files, which changing back would not undo.
-func checkNewStore(ctx context.Context, conn *connection, store *tampv1.Store) error {
-	moved := proto.CloneOf(conn.node)
-	moved.Settings.Store = store
-	var lacking []string
-	_, err := verifyTables(ctx, conn, moved, verify.Config{Found: func(f verify.Finding) {
-		if f.Kind != verify.Unknown {
-			lacking = append(lacking, f.Path)
-		}
-	}}, nil)
-	if err != nil {
-		return fmt.Errorf("cannot look in %s: %w", store.Endpoint, err)
-	}
-	if len(lacking) > 0 {
-		return fmt.Errorf("%s lacks %s of the tables, such as %s", store.Endpoint, plural(len(lacking), "file"), slices.Min(lacking))
-	}
-	return checkNewestBackup(ctx, conn, moved)
-}
-
-func checkNewestBackup(ctx context.Context, conn *connection, moved *tampv1.NodeStatus) error {
-	asking, cancel := conn.bound(ctx)
-	defer cancel()
-	status, err := conn.Overview(asking, conn.address, "")
-	if err != nil {
-		return err
-	}
-	vault, err := openVault(moved)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
-	stored, err := vault.List(ctx)
-	if err != nil {
-		return err
-	}
-	for _, shard := range status.Shards {
-		newest := backup.ID{Number: shard.BackupUnixMs}
-		if newest.Number != 0 && !slices.ContainsFunc(stored, func(in backup.Info) bool { return in.ID.Number == newest.Number && in.Complete() }) {
-			return fmt.Errorf("%s lacks the newest backup, of %s", moved.Settings.Store.Endpoint, newest.Time().Format(time.RFC3339))
-		}
-	}
-	return nil
 }
 
 func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {

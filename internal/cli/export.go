@@ -65,8 +65,8 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 		return fmt.Errorf("deleting is on in table %q, so this cluster could delete files that the manifest names. "+
 			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
 	}
-	unmarked := slices.DeleteFunc(slices.Clone(tables), (*tampv1.Table).GetExported)
-	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, unmarked); err != nil {
+	// Those that have the mark get it again, in case the store has no record of it yet.
+	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, tables); err != nil {
 		return fmt.Errorf("marking the tables as exported: %w", err)
 	}
 	return nil
@@ -97,7 +97,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 		return err
 	}
 	defer vault.Close()
-	in, err := findBackup(ctx, vault, c.Backup)
+	in, err := vault.find(ctx, c.Backup)
 	if err != nil {
 		return err
 	}

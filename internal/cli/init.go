@@ -105,7 +105,7 @@ func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) err
 type restoreFlags struct {
 	Restore        string  `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
 	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
-	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the backup has credentials. With keep, one that was revoked since the backup is valid again."`
+	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the backup has credentials. With keep, those that the store records as revoked since are revoked again."`
 }
 
 // prepare checks the backup and says what it holds.
@@ -118,7 +118,7 @@ func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv
 		return backup.Info{}, err
 	}
 	defer vault.Close()
-	in, survey, err := surveyBackup(ctx, vault, f.Restore)
+	in, survey, err := surveyBackup(ctx, backups{Vault: vault}, f.Restore)
 	if err != nil {
 		return in, fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -128,7 +128,7 @@ func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv
 	}
 	if len(survey.Credentials) > 0 && f.OldCredentials == nil {
 		return in, fmt.Errorf("nothing was changed: these credentials were valid when the backup was made: %s\n"+
-			"If none has been revoked since, add --old-credentials keep. Otherwise add --old-credentials revoke, and create new ones",
+			"To keep those that have not been revoked since, add --old-credentials keep. To end them all, add --old-credentials revoke, and create new ones",
 			strings.Join(survey.Credentials, ", "))
 	}
 	return in, nil

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/audit"
-	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/api"
@@ -16,7 +16,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// collect runs a collector, retention and a keeper of backups for each of the node's replicas, from init until ctx ends.
+// collect runs the chores of each of the node's replicas, from init until ctx ends.
 func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.Logger) {
 	select {
 	case <-n.Started():
@@ -27,8 +27,9 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	for id := range n.Genesis().Shards {
 		if n.Hosts(id) {
 			collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, log.With("shard", id)) })
-			collectors.Go(func() { collector.Run(ctx, hosted{n, service, id}, collector.OpenS3, log.With("shard", id)) })
-			collectors.Go(func() { backup.Run(ctx, n.Genesis(), id, hosted{n, service, id}, log.With("shard", id)) })
+			runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
+			all := roster.Chores(runner.Env, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
+			collectors.Go(func() { runner.RepeatAll(ctx, all) })
 		}
 	}
 	if n.Hosts(catalog.ClusterShard) {
@@ -36,9 +37,10 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	}
 	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()
+	service.CloseStore()
 }
 
-// hosted is a collector.Shard, a retention.Shard and a backup.Shard on this node.
+// hosted is a roster.Shard and a retention.Shard on this node.
 type hosted struct {
 	node    *node.Node
 	service *api.Service
@@ -61,6 +63,10 @@ func (h hosted) Log(ctx context.Context, reports []*wire.Collected) error {
 
 func (h hosted) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
 	return h.service.LogBackupStep(ctx, shard, step)
+}
+
+func (h hosted) Stamp(ctx context.Context, step *wire.StampStep) error {
+	return h.service.LogStamp(ctx, h.id, step)
 }
 
 func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error {

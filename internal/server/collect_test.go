@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestARealStoreEndsUpWithExactlyTheLiveFilesAfterAFailover(t *testing.T) {
 	n.Await(t, "a leader", func(s *tampv1.NodeStatus) bool { leader = s.Shards[0].Leader; return leader != 0 })
 	nodes[leader-1].Stop()
 	nodes[leader%3].Await(t, "a clean store", func(s *tampv1.NodeStatus) bool {
-		objects, err := store.List(ctx, "", "")
+		objects, err := store.List(ctx, path.Dir(path.Dir(won.Prefix))+"/", "")
 		check(err)
 		uploads, err := store.ListMultiparts(ctx, "")
 		check(err)

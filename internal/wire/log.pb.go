@@ -97,6 +97,7 @@ type Command struct {
 	//	*Command_Reincarnate
 	//	*Command_Backup
 	//	*Command_Divergence
+	//	*Command_Stamp
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
 	//	*Command_CopyCredential
@@ -294,6 +295,15 @@ func (x *Command) GetDivergence() *Divergence {
 	return nil
 }
 
+func (x *Command) GetStamp() *StampStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Stamp); ok {
+			return x.Stamp
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateCredential() *v1.CreateCredentialRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateCredential); ok {
@@ -482,6 +492,11 @@ type Command_Divergence struct {
 	Divergence *Divergence `protobuf:"bytes,61,opt,name=divergence,proto3,oneof"`
 }
 
+type Command_Stamp struct {
+	// From the writer of stamps.
+	Stamp *StampStep `protobuf:"bytes,100,opt,name=stamp,proto3,oneof"`
+}
+
 type Command_CreateCredential struct {
 	// From operators.
 	CreateCredential *v1.CreateCredentialRequest `protobuf:"bytes,40,opt,name=create_credential,json=createCredential,proto3,oneof"`
@@ -567,6 +582,8 @@ func (*Command_Reincarnate) isCommand_Op() {}
 func (*Command_Backup) isCommand_Op() {}
 
 func (*Command_Divergence) isCommand_Op() {}
+
+func (*Command_Stamp) isCommand_Op() {}
 
 func (*Command_CreateCredential) isCommand_Op() {}
 
@@ -1305,10 +1322,10 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xf3\f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xa1\r\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1329,7 +1346,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
-	"divergence\x12O\n" +
+	"divergence\x12,\n" +
+	"\x05stamp\x18d \x01(\v2\x14.tamp.wire.StampStepH\x00R\x05stamp\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
 	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12>\n" +
 	"\x0fcopy_credential\x18* \x01(\v2\x13.tamp.v1.CredentialH\x00R\x0ecopyCredential\x12@\n" +
@@ -1437,21 +1455,22 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.DeclineRequest)(nil),          // 16: tamp.v1.DeclineRequest
 	(*v1.TakeBlockRequest)(nil),        // 17: tamp.v1.TakeBlockRequest
 	(*BackupStep)(nil),                 // 18: tamp.wire.BackupStep
-	(*v1.CreateCredentialRequest)(nil), // 19: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 20: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 21: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 22: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 23: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 24: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 25: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 26: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 27: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 28: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 29: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 30: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 31: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 32: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 33: tamp.v1.Settings
+	(*StampStep)(nil),                  // 19: tamp.wire.StampStep
+	(*v1.CreateCredentialRequest)(nil), // 20: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 21: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 22: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 23: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 24: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 25: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 26: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 27: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 28: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 29: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 30: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 31: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 32: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 33: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 34: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1470,28 +1489,29 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
 	18, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
 	11, // 15: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	19, // 16: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	20, // 17: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	21, // 18: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	22, // 19: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	23, // 20: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	24, // 21: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	25, // 22: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	26, // 23: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	10, // 24: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	27, // 25: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 26: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	28, // 27: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	29, // 28: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	30, // 29: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	31, // 30: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	32, // 31: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	33, // 32: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 16: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	20, // 17: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	21, // 18: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	22, // 19: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	23, // 20: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	24, // 21: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	25, // 22: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	26, // 23: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	27, // 24: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	10, // 25: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	28, // 26: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 27: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	29, // 28: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	30, // 29: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	31, // 30: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	32, // 31: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	33, // 32: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	34, // 33: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1500,6 +1520,7 @@ func file_internal_wire_log_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_stamp_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
@@ -1516,6 +1537,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Reincarnate)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
+		(*Command_Stamp)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),
 		(*Command_CopyCredential)(nil),

@@ -91,6 +91,7 @@ type CatalogHeader struct {
 	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
 	LedgerPages uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
 	Backups     *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
+	Stamps      *Stamps  `protobuf:"bytes,100,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	// Runs name these by their places, from 1.
 	Builds []string `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
 	// The version of the cluster record that the settings came from.
@@ -237,6 +238,13 @@ func (x *CatalogHeader) GetLedgerPages() uint64 {
 func (x *CatalogHeader) GetBackups() *Backups {
 	if x != nil {
 		return x.Backups
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetStamps() *Stamps {
+	if x != nil {
+		return x.Stamps
 	}
 	return nil
 }
@@ -1385,7 +1393,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\x9c\x06\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc7\x06\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1402,7 +1410,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12#\n" +
 	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
 	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
-	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12\x16\n" +
+	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12)\n" +
+	"\x06stamps\x18d \x01(\v2\x11.tamp.wire.StampsR\x06stamps\x12\x16\n" +
 	"\x06builds\x183 \x03(\tR\x06builds\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\x04R\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
@@ -1554,36 +1563,38 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*v1.Settings)(nil),       // 14: tamp.v1.Settings
 	(*v1.CredentialList)(nil), // 15: tamp.v1.CredentialList
 	(*Backups)(nil),           // 16: tamp.wire.Backups
-	(*Divergence)(nil),        // 17: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 18: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 19: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 20: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 21: tamp.v1.ReleaseCause
+	(*Stamps)(nil),            // 17: tamp.wire.Stamps
+	(*Divergence)(nil),        // 18: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 19: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 20: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 21: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 22: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	14, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
 	15, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
 	16, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	12, // 4: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	17, // 5: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	18, // 6: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	5,  // 7: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	7,  // 8: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	19, // 9: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	4,  // 10: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	20, // 11: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	6,  // 12: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	6,  // 13: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	9,  // 14: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	21, // 15: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	10, // 16: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 17: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 4: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	12, // 5: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	18, // 6: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	19, // 7: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	5,  // 8: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	7,  // 9: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	20, // 10: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	4,  // 11: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	21, // 12: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	6,  // 13: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	6,  // 14: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	9,  // 15: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	22, // 16: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	10, // 17: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 18: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1593,6 +1604,7 @@ func file_internal_wire_snapshot_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_init()
+	file_internal_wire_stamp_proto_init()
 	file_internal_wire_snapshot_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

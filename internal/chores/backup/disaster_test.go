@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/cli"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -168,7 +169,8 @@ func (r *rig) stored() []string {
 		page, err := r.store.List(r.ctx, "", after)
 		must(r.t, err)
 		for _, object := range page {
-			if after = object.Path; !strings.HasPrefix(after, "tamp/backups/") {
+			after = object.Path
+			if _, isData := catalog.ParsePath("tamp", after); isData {
 				paths = append(paths, after)
 			}
 		}
@@ -213,7 +215,7 @@ func (r *rig) awaitMerged(tables []string) {
 		r.await("merging", func() bool {
 			info, err := r.Client.GetTable(r.ctx, table)
 			must(r.t, err)
-			return info.Runs == 1 && (info.GarbageFiles == 0 || info.DeletingPaused)
+			return info.Runs == 1 && (info.GarbageFiles == info.HeldFiles || info.DeletingPaused)
 		})
 	}
 }

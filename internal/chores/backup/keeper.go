@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,8 +38,10 @@ type keeper struct {
 	genesis *tampv1.Genesis
 	id      uint32
 	shard   Shard
-	open    func(*tampv1.Settings) (*Vault, error)
-	log     *slog.Logger
+	// checkStore fails unless the store is up, and is the shard's own.
+	checkStore func(context.Context) error
+	open       func(*tampv1.Settings) (*Vault, error)
+	log        *slog.Logger
 	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
 	saved   uint64
 	savedAt time.Time
@@ -50,35 +52,31 @@ type view struct {
 	*wire.Backups
 	settings *tampv1.Settings
 	frozen   io.WriterTo
+	// stamped is set once a stamp has followed the newest backup, so a store that lacks that backup will be noticed.
+	stamped bool
 }
 
-func (v *view) take(c *catalog.Catalog) { *v = view{c.Backups(), c.Settings(), c.FrozenForBackup()} }
+func (v *view) take(c *catalog.Catalog) {
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup()}
+}
 
 // NewRequest returns a number for a new request.
 func NewRequest() uint64 { return rand.Uint64() | 1 }
 
-// Begin returns the step that begins a request's backup, or asks after it.
-func Begin(genesis *tampv1.Genesis, request uint64) *wire.BackupStep {
-	return beginAt(genesis, request, time.Now())
-}
-
-func beginAt(genesis *tampv1.Genesis, request uint64, now time.Time) *wire.BackupStep {
+// Begin returns the step that begins a request's backup, or asks after it. The time is that of Vault.Now.
+func Begin(genesis *tampv1.Genesis, request uint64, now time.Time) *wire.BackupStep {
 	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: genesis.GetClusterId(), Request: request, WallMs: now.UnixMilli()}
 }
 
-// Run does a shard's part in backups whenever this node leads it, until ctx ends.
-func Run(ctx context.Context, genesis *tampv1.Genesis, id uint32, shard Shard, log *slog.Logger) {
-	env := chores.Machine{}
-	open := func(settings *tampv1.Settings) (*Vault, error) { return Open(settings) }
-	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, genesis, id, shard, open, log))
-}
-
 // Chores returns the chores of one replica of a shard. A cluster without a store has none.
-func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Settings) (*Vault, error), log *slog.Logger) []chores.Chore {
+// They call open for every use of the store, and never close one.
+func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, checkStore func(context.Context) error,
+	open func(*tampv1.Settings) (*Vault, error), log *slog.Logger,
+) []chores.Chore {
 	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
 		return nil
 	}
-	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, open: open, log: log}
+	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, checkStore: checkStore, open: open, log: log}
 	var all []chores.Chore
 	add := func(name string, do task) {
 		all = append(all, chores.Chore{Name: name, Step: k.stepOf(do), Idle: rest})
@@ -149,29 +147,36 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {
 		return err
 	}
-	vault, err := k.open(v.settings)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
-	p := part{headerOf(IDOf(hold), k.id, k.genesis.GetShards()), v.frozen}
-	switch _, err = vault.store.Stat(ctx, vault.partPath(p.header)); {
-	case !errors.Is(err, fs.ErrNotExist):
-	case p.state == nil:
-		err = errors.New("its new leader does not have the state that was frozen")
-	default:
-		var size int64
-		start := k.env.Now()
-		if size, err = vault.save(ctx, p); err == nil {
-			k.log.Debug("saved a part of a backup", "bytes", size, "took", k.since(start))
-		}
-	}
+	err := k.store(ctx, v, IDOf(hold))
 	// A node that has lost the lead may also have lost the store, and its successor may not have.
 	if err != nil && ctx.Err() == nil && k.shard.Leads() {
 		err = k.fail(ctx, IDOf(hold), fmt.Errorf("shard %d: %w", k.id, err))
 	}
 	if err == nil {
 		k.saved, k.savedAt = hold.Number, k.env.Now()
+	}
+	return err
+}
+
+// store makes sure that the store has acknowledged this shard's part of a backup.
+func (k *keeper) store(ctx context.Context, v view, id ID) error {
+	vault, err := k.open(v.settings)
+	if err != nil {
+		return err
+	}
+	if err := k.checkStore(ctx); err != nil {
+		return err
+	}
+	if in, err := vault.Find(ctx, id); err != nil || in.Complete() || slices.Contains(in.saved, k.id) {
+		return err
+	}
+	if v.frozen == nil {
+		return errors.New("its new leader does not have the state that was frozen")
+	}
+	start := k.env.Now()
+	size, err := vault.save(ctx, part{headerOf(id, k.id, k.genesis.GetShards()), v.frozen})
+	if err == nil {
+		k.log.Debug("saved a part of a backup", "bytes", size, "took", k.since(start))
 	}
 	return err
 }

@@ -4,13 +4,18 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -94,21 +99,28 @@ func TestABackupOutlivesItsLeader(t *testing.T) {
 	r.awaitMerged(tables)
 	leader, err := r.Leader(r.ctx, 0)
 	must(t, err)
-	applied := func() uint64 {
-		status, err := admin.Status(r.ctx, r.Client, leader.Address)
-		must(t, err)
-		return status.Shards[0].AppliedCommands
-	}
-	// With the store frozen, the backup begins and cannot end.
-	r.Store.Pause()
-	before, made := applied(), make(chan error, 1)
+	// While the store takes no part, the backup has begun and cannot end.
+	target, err := url.Parse(r.Settings.Store.Endpoint)
+	must(t, err)
+	var begun atomic.Bool
+	gate, store := make(chan struct{}), httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/backups/") {
+			begun.Store(true)
+			<-gate
+		}
+		store.ServeHTTP(w, req)
+	}))
+	defer proxy.Close()
+	r.tamp("config", "set", "--store-endpoint", proxy.URL)
+	made := make(chan error, 1)
 	go func() {
 		_, err := r.Client.CreateBackup(r.ctx)
 		made <- err
 	}()
-	r.await("the backup to begin", func() bool { return applied() > before+3 })
+	r.await("the backup to begin", begun.Load)
 	leader.Kill()
-	r.Store.Resume()
+	close(gate)
 	must(t, <-made)
 	r.write(tables, 2)
 	r.awaitOnlyNamedFiles(tables)
@@ -145,12 +157,16 @@ func TestADeposedLeaderRevivesNoBackupThatHasEnded(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	genesis := &tampv1.Genesis{ClusterId: 1, Shards: 1, Settings: r.Settings}
 	shard := &deposed{old: catalog.New(0, 1, r.Settings), current: catalog.New(0, 1, r.Settings)}
-	for _, step := range []*wire.BackupStep{{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: 1}, backup.Begin(genesis, 1)} {
+	for _, step := range []*wire.BackupStep{{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: 1}, backup.Begin(genesis, 1, time.Now())} {
 		shard.old.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Backup{Backup: step}}}})
 	}
 	ctx, stop := context.WithCancel(r.ctx)
 	var keeper sync.WaitGroup
-	keeper.Go(func() { backup.Run(ctx, genesis, 0, shard, slog.New(slog.DiscardHandler)) })
+	runner := chores.Runner{Env: chores.Machine{}, Shard: shard, Log: slog.New(slog.DiscardHandler)}
+	ownStore, open := func(context.Context) error { return nil }, func(*tampv1.Settings) (*backup.Vault, error) { return r.vault, nil }
+	keeper.Go(func() {
+		runner.RepeatAll(ctx, backup.Chores(runner.Env, genesis, 0, shard, ownStore, open, runner.Log))
+	})
 	r.await("many rounds of chores", func() bool { return shard.looks.Load() > 30 })
 	stop()
 	keeper.Wait()
@@ -164,7 +180,7 @@ func TestAFailedBackupSaysWhyAndHoldsNothing(t *testing.T) {
 	tables := r.createTables(3)
 	r.write(tables, 1)
 	r.Store.Kill()
-	if _, err := r.Client.CreateBackup(r.ctx); err == nil || !strings.Contains(err.Error(), "the backup failed: shard") {
+	if _, err := r.Client.CreateBackup(r.ctx); err == nil || !strings.Contains(err.Error(), "the backup failed: ") {
 		t.Fatalf("with the store down: %v", err)
 	}
 	must(t, r.Store.Start(r.ctx))

@@ -1,6 +1,7 @@
 // Package backup saves every shard's catalog to the object store, expires old backups, and reads them again.
 //
 //	ROOT/backups/ID/shard-K-of-N       one shard's catalog
+//	ROOT/backups/ID/saved-K-BYTES      the store has acknowledged that part; these go once the backup is complete
 //	ROOT/backups/ID/complete           written last and deleted first
 //	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
 //	ROOT/backups/ID/exported           a manifest names its files, so it does not expire
@@ -19,6 +20,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -28,6 +30,7 @@ const (
 	timeLayout     = "20060102T150405.000Z"
 	completeName   = "complete"
 	exportedName   = "exported"
+	receiptPrefix  = "saved-"
 	restoredPrefix = "restored-"
 )
 
@@ -37,7 +40,7 @@ type ID struct{ Cluster, Number uint64 }
 // IDOf returns the id of a hold's backup.
 func IDOf(h *wire.BackupHold) ID { return ID{h.GetCluster(), h.GetNumber()} }
 
-// Time returns when the backup began, by a coordinator's clock.
+// Time returns when the backup began, by the store's clock.
 func (id ID) Time() time.Time { return time.UnixMilli(int64(id.Number)).UTC() }
 
 func (id ID) String() string {
@@ -66,6 +69,7 @@ type Store interface {
 	Delete(ctx context.Context, paths []string) (failed map[string]error)
 	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
 	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
+	Now(ctx context.Context, prefix string) (time.Time, error)
 	Close()
 }
 
@@ -110,6 +114,14 @@ type Info struct {
 	parts  uint32
 	marked bool
 	paths  []string
+	// The paths of the receipts that are there, and the shards whose parts have one of their size.
+	receipts []string
+	saved    []uint32
+}
+
+// A part that is listed may not be durable or whole yet. Its receipt is written after the store has acknowledged it.
+func receiptName(shard uint32, size int64) string {
+	return fmt.Sprintf("%s%d-%d", receiptPrefix, shard, size)
 }
 
 func (in Info) hasParts() bool { return in.parts > 0 && in.parts == in.Shards }
@@ -133,6 +145,12 @@ func (in *Info) add(name string, object s3store.Entry) {
 		in.RestoredAs = append(in.RestoredAs, cluster)
 	case shard < shards && name == partName(shard, shards):
 		in.parts, in.Shards, in.Bytes = in.parts+1, shards, in.Bytes+object.Bytes
+		// Receipts are listed before parts.
+		if slices.Contains(in.receipts, strings.TrimSuffix(object.Path, name)+receiptName(shard, object.Bytes)) {
+			in.saved = append(in.saved, shard)
+		}
+	case strings.HasPrefix(name, receiptPrefix):
+		in.receipts = append(in.receipts, object.Path)
 	default:
 		return
 	}
@@ -141,6 +159,44 @@ func (in *Info) add(name string, object s3store.Entry) {
 
 // List returns every cluster's backups, complete or not, oldest first.
 func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, v.folder()) }
+
+// ListOf is List for the backups of one cluster.
+func (v *Vault) ListOf(ctx context.Context, cluster uint64) ([]Info, error) {
+	return v.list(ctx, fmt.Sprintf("%s%016x-", v.folder(), cluster))
+}
+
+// Now returns the time by the store's clock. Backups are dated by it, so that no one coordinator's clock matters.
+func (v *Vault) Now(ctx context.Context) (time.Time, error) { return v.store.Now(ctx, v.folder()) }
+
+// Latest returns a cluster's newest complete backup, which may be the one that it was restored from.
+// With no cluster, it fails unless the root leaves no doubt which is meant.
+func (v *Vault) Latest(ctx context.Context, cluster *tampv1.Genesis) (Info, error) {
+	infos, err := v.List(ctx)
+	if err != nil {
+		return Info{}, err
+	}
+	infos = slices.DeleteFunc(infos, func(in Info) bool {
+		return !in.Complete() || cluster != nil && in.ID.Cluster != cluster.GetClusterId() && in.ID.String() != cluster.GetRestoredFrom()
+	})
+	switch {
+	case len(infos) == 0 && cluster != nil:
+		return Info{}, fmt.Errorf(`cluster %016x has no complete backup of its own; for another's, give an id from "tamp backup list"`, cluster.GetClusterId())
+	case len(infos) == 0:
+		return Info{}, errors.New("found no complete backup; check --store-endpoint, --bucket and --root")
+	case cluster != nil:
+		return infos[len(infos)-1], nil
+	}
+	// A cluster that has made no backup yet may be the one that is meant.
+	lineages, err := stamp.Lineages(ctx, v.store, v.root)
+	if err != nil {
+		return Info{}, err
+	}
+	latest := infos[len(infos)-1]
+	if lineages > 1 || slices.ContainsFunc(infos, func(in Info) bool { return in.ID.Cluster != latest.ID.Cluster }) {
+		return Info{}, errors.New(`several clusters have used this root, so "latest" could be the wrong one's; give an id from "tamp backup list"`)
+	}
+	return latest, nil
+}
 
 // Find returns a backup, or what there is of it.
 func (v *Vault) Find(ctx context.Context, id ID) (Info, error) {
@@ -177,8 +233,11 @@ func (v *Vault) mark(ctx context.Context, id ID, name string) error {
 }
 
 func (v *Vault) delete(ctx context.Context, paths ...string) error {
-	for _, err := range v.store.Delete(ctx, paths) {
-		return err
+	failed := v.store.Delete(ctx, paths)
+	for _, path := range paths {
+		if failed[path] != nil {
+			return failed[path]
+		}
 	}
 	return nil
 }

@@ -60,7 +60,10 @@ func (v *Vault) save(ctx context.Context, p part) (int64, error) {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(logstore.WriteFramed(w, partMagic, p)) }()
-	return int64(size), v.store.PutStream(ctx, v.partPath(p.header), r, int64(size))
+	if err := v.store.PutStream(ctx, v.partPath(p.header), r, int64(size)); err != nil {
+		return 0, err
+	}
+	return int64(size), v.mark(ctx, ID{p.header.Cluster, p.header.Number}, receiptName(p.header.Shard, int64(size)))
 }
 
 func decodePart(from io.Reader, want *wire.BackupHeader) (c *catalog.Catalog, err error) {

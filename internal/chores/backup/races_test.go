@@ -89,12 +89,18 @@ func TestADeposedLeaderExpiresNoBackupByAnOldSetting(t *testing.T) {
 				c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Backup{Backup: step}}}})
 			}
 		}
+		step := &wire.BackupStep{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: 1}
+		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Backup{Backup: step}}}})
+		for _, kind := range []wire.StampStep_Kind{wire.StampStep_KIND_START, wire.StampStep_KIND_WRITTEN} {
+			stamp := &wire.StampStep{Kind: kind, Stamp: &wire.Stamp{Counter: 1}, Incarnation: 1}
+			c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Stamp{Stamp: stamp}}}})
+		}
 		return c
 	}
 	genesis := &tampv1.Genesis{ClusterId: 7, Shards: 1, Settings: &tampv1.Settings{Store: store}}
 	for _, keptNow := range []uint32{1, 2} {
 		shard := &laggard{old: keeping(1), current: keeping(keptNow)}
-		for _, chore := range Chores(chores.Machine{}, genesis, 0, shard, open, slog.New(slog.DiscardHandler)) {
+		for _, chore := range Chores(chores.Machine{}, genesis, 0, shard, func(context.Context) error { return nil }, open, slog.New(slog.DiscardHandler)) {
 			if _, err := chore.Step(t.Context()); err != nil {
 				t.Fatalf("%s: %v", chore.Name, err)
 			}

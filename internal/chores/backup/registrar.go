@@ -26,55 +26,97 @@ type registrar struct {
 	*keeper
 	tidied   *wire.Backups
 	tidiedAt time.Time
+	// How far the store's clock is ahead of this machine's, and when it was asked.
+	clockOffset time.Duration
+	askedAt     time.Time
+	// The running backup, and when this replica first saw it. No other machine's clock decides that it is late.
+	running      uint64
+	runningSince time.Time
 }
 
 func (r *registrar) step(ctx context.Context, v view) error {
-	running, now := catalog.RunningBackup(v.Backups), r.env.Now()
-	every := time.Duration(v.settings.GetBackupEveryMs()) * time.Millisecond
-	due := running == nil && apart(now, v.ScheduleMs) >= every && apart(now, v.AttemptMs) >= min(every, retryAfter)
-	untidy := v.Last != 0 && (v.Backups != r.tidied || now.Sub(r.tidiedAt) >= tidyEvery)
-	switch {
-	case v.ScheduleMs == 0:
-		_, err := r.logStep(ctx, r.id, &wire.BackupStep{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: now.UnixMilli()})
-		return err
-	case running != nil && apart(now, v.AttemptMs) > maxRunning:
-		return r.fail(ctx, IDOf(running), fmt.Errorf("it did not finish in %v: check that every shard has a leader that reaches the store", maxRunning))
-	case running == nil && !due && !untidy:
-		return nil
-	}
 	vault, err := r.open(v.settings)
 	if err != nil {
 		return err
 	}
-	defer vault.Close()
-	if running != nil {
+	if running := catalog.RunningBackup(v.Backups); running != nil {
 		return r.complete(ctx, vault, IDOf(running))
 	}
-	// Listing first also keeps holds from piling up while the store is down.
-	if err := r.shard.Read(ctx, v.take); err != nil {
+	now, err := r.storeTime(ctx, vault)
+	if err != nil {
 		return err
 	}
-	stored, err := vault.List(ctx)
+	if v.ScheduleMs == 0 {
+		_, err := r.logStep(ctx, r.id, &wire.BackupStep{Kind: wire.BackupStep_KIND_START_SCHEDULE, WallMs: now.UnixMilli()})
+		return err
+	}
+	untidy := v.Last != 0 && (v.Backups != r.tidied || r.since(r.tidiedAt).Abs() >= tidyEvery)
+	if !v.stamped || !v.due(now) && !untidy {
+		return nil
+	}
+	if err := r.shard.Read(ctx, v.take); err != nil || !v.stamped {
+		return err
+	}
+	// Listing first also keeps holds from piling up while the store is down.
+	stored, err := r.listOwnStore(ctx, vault)
 	if err != nil {
 		return err
 	}
 	// A store that refuses to delete must not stop new backups.
 	if err = r.tidy(ctx, vault, v, stored); err == nil {
-		r.tidied, r.tidiedAt = v.Backups, now
+		r.tidied, r.tidiedAt = v.Backups, r.env.Now()
 	}
-	if due && apart(now, v.AttemptMs) >= min(every, retryAfter) {
-		_, beginErr := r.logStep(ctx, r.id, beginAt(r.genesis, r.env.Uint64()|1, r.env.Now()))
+	if v.due(now) {
+		_, beginErr := r.logStep(ctx, r.id, Begin(r.genesis, r.env.Uint64()|1, now))
 		err = errors.Join(err, beginErr)
 	}
 	return err
+}
+
+// due reports whether the schedule asks for a backup.
+func (v view) due(now time.Time) bool {
+	every := time.Duration(v.settings.GetBackupEveryMs()) * time.Millisecond
+	return catalog.RunningBackup(v.Backups) == nil && apart(now, v.ScheduleMs) >= every && apart(now, v.AttemptMs) >= min(every, retryAfter)
+}
+
+// storeTime returns the time by the store's clock, which it asks for now and then.
+func (r *registrar) storeTime(ctx context.Context, vault *Vault) (time.Time, error) {
+	// Round drops the monotonic reading, so a step of this machine's clock counts as time that has passed.
+	if r.env.Now().Round(0).Sub(r.askedAt).Abs() >= tidyEvery {
+		theirs, err := vault.Now(ctx)
+		if err != nil {
+			return time.Time{}, err
+		}
+		r.askedAt = r.env.Now().Round(0)
+		r.clockOffset = theirs.Sub(r.askedAt)
+	}
+	return r.env.Now().Add(r.clockOffset), nil
+}
+
+// listOwnStore checks the store before and after the listing, since what the listing lacks is taken for deleted.
+func (r *registrar) listOwnStore(ctx context.Context, vault *Vault) ([]Info, error) {
+	if err := r.checkStore(ctx); err != nil {
+		return nil, err
+	}
+	stored, err := vault.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return stored, r.checkStore(ctx)
 }
 
 // apart is unsigned, so that a clock which was once far ahead does not stop the schedule.
 func apart(now time.Time, unixMs int64) time.Duration { return now.Sub(time.UnixMilli(unixMs)).Abs() }
 
 func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
+	if r.running != id.Number {
+		r.running, r.runningSince = id.Number, r.env.Now()
+	}
+	if r.since(r.runningSince) > maxRunning {
+		return r.fail(ctx, id, fmt.Errorf("it did not finish in %v: check that every shard has a leader that reaches the store", maxRunning))
+	}
 	in, err := vault.Find(ctx, id)
-	if err != nil || !in.hasParts() {
+	if err != nil || !in.hasParts() || len(in.saved) < int(in.Shards) && !in.marked {
 		return err
 	}
 	if runs, err := r.stillRuns(ctx, id); !runs {
@@ -86,6 +128,8 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
 	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
 	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
 		r.log.Info("made a backup", "backup", id, "bytes", in.Bytes)
+		// Receipts only lengthen listings now. Any that are left go when the backup does.
+		_ = vault.delete(ctx, in.receipts...)
 	}
 	return err
 }
@@ -116,7 +160,8 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			err = errors.Join(err, r.remove(ctx, vault, in, own))
 		}
 	}
-	// What a deposed leader uploaded late. A complete backup that the register lacks is from lost history, and stays.
+	// What a deposed leader uploaded late. A complete backup that the register lacks is from lost history, or was put
+	// back by an operator. It stays, and Claims keeps its files.
 	for _, in := range stored {
 		if _, unregistered := byID[in.ID]; unregistered && r.ended(v, in.ID) && !in.Complete() {
 			_, expireErr := vault.expire(ctx, in)

@@ -4,12 +4,13 @@
 // What it decides stays true for ever, so it needs no lease of its own. A collector that is paused,
 // deposed or running beside another can only repeat a deletion. It works where the shard leads just to
 // avoid that waste.
+//
+// The catalog alone cannot know that the store is still the one that it describes, so a Guard is asked before every batch.
 package collector
 
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -28,44 +29,40 @@ type Shard interface {
 	Log(context.Context, []*wire.Collected) error
 }
 
+// A Guard knows the reasons for not deleting that are outside the catalog.
+type Guard interface {
+	// Check fails unless the store is up, and is the shard's own.
+	Check(context.Context) error
+	// Needed returns a function that says why a file must stay, or else nil. Unless fresh is set, it may go by a recent look at the store.
+	Needed(ctx context.Context, fresh bool) (func(path string) error, error)
+}
+
 type collector struct {
 	env   chores.Env
 	shard Shard
+	guard Guard
 	open  func(*tampv1.Store) (Store, error)
 	log   *slog.Logger
-
-	mu sync.Mutex
-	// The open store, and the settings that it was opened with.
-	store  Store
-	config *tampv1.Store
 }
 
-// Run collects a shard's garbage whenever this node leads it, until ctx ends.
-func Run(ctx context.Context, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) {
-	env := chores.Machine{}
-	all, closeStore := Chores(env, shard, open, log)
-	defer closeStore()
-	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, all)
-}
-
-// Chores returns the collector's chores for one replica, and what closes their store once they have ended.
-func Chores(env chores.Env, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) (all []chores.Chore, closeStore func()) {
-	c := &collector{env: env, shard: shard, open: open, log: log}
+// Chores returns the collector's chores for one replica. They call open for every use of the store.
+func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (Store, error), log *slog.Logger) []chores.Chore {
+	c := &collector{env: env, shard: shard, guard: guard, open: open, log: log}
 	return []chores.Chore{
 		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
 		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[uint64]visit{}}).step, Idle: idleRest},
 		{Name: "sweeping the whole folder", Step: (&fullSweep{collector: c, ended: env.Now()}).step, Idle: idleRest},
-	}, c.closeStore
-}
-
-func (c *collector) closeStore() {
-	if c.store != nil {
-		c.store.Close()
 	}
 }
 
 func (c *collector) since(t time.Time) time.Duration { return c.env.Now().Sub(t) }
+
+// mayDelete reports whether what this view of the catalog calls garbage can be acted on. A shard that has just lost
+// history may have forgotten an export, and has no stamp until it has asked the store.
+func mayDelete(c *catalog.Catalog) bool {
+	return c.Settings().GetStore().GetEndpoint() == "" || c.TiedToStore()
+}
 
 // inspect runs f on this replica's catalog, and returns the store that its settings name. That is nil
 // in a cluster that holds only metadata.
@@ -78,16 +75,13 @@ func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (Stor
 	if err != nil || config.GetEndpoint() == "" {
 		return nil, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// Settings are replaced, never changed.
-	if config != c.config {
-		store, err := c.open(config)
-		if err != nil {
-			return nil, err
-		}
-		c.closeStore()
-		c.store, c.config = store, config
+	return c.open(config)
+}
+
+// clearance asks the guard. It comes after the catalog is read, and just before anything is deleted.
+func (c *collector) clearance(ctx context.Context, fresh bool) (needed func(path string) error, err error) {
+	if err := c.guard.Check(ctx); err != nil {
+		return nil, err
 	}
-	return c.store, nil
+	return c.guard.Needed(ctx, fresh)
 }

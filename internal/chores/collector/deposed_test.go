@@ -3,13 +3,11 @@ package collector
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A deposed is a replica that still believes that it leads, and sees an old catalog unless it asks a quorum.
@@ -38,7 +36,7 @@ func (w *world) pauseBehindTheLeadersBack() {
 	defer stop()
 	var running sync.WaitGroup
 	running.Go(func() {
-		Run(ctx, deposed{replica{w, -1}, old}, func(*tampv1.Store) (Store, error) { return w.bucket, nil }, slog.New(slog.DiscardHandler))
+		w.run(ctx, deposed{replica{w, -1}, old})
 	})
 	running.Wait()
 }

@@ -33,11 +33,14 @@ const (
 type Seen struct {
 	root   string
 	paths  []string
+	sizes  map[string]int64
 	tables map[uint64]struct{}
 }
 
 // NewSeen returns an empty set, for a cluster with this root.
-func NewSeen(root string) *Seen { return &Seen{root: root, tables: map[uint64]struct{}{}} }
+func NewSeen(root string) *Seen {
+	return &Seen{root: root, sizes: map[string]int64{}, tables: map[uint64]struct{}{}}
+}
 
 // Add takes any path, and ignores one that Tamp cannot have named.
 func (s *Seen) Add(path string) {
@@ -74,6 +77,7 @@ func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, afte
 			after = object.Path
 			if name, ok := catalog.ParsePath(s.root, after); ok && catalog.ShardOfTableID(name.Table) == shard {
 				s.add(after, name)
+				s.sizes[after] = object.Bytes
 			} else if ok {
 				after = path.Dir(after) + "/:" // Names start with a digit, and ':' follows '9'.
 			}
@@ -87,9 +91,37 @@ func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, afte
 	}
 }
 
+// judge returns nil if nothing may be deleted yet.
 func (c *collector) judge(ctx context.Context, seen *Seen) (sweep *catalog.Sweep, err error) {
-	err = c.shard.Read(ctx, func(cat *catalog.Catalog) { sweep = seen.Sweep(cat) })
+	err = c.shard.Read(ctx, func(cat *catalog.Catalog) {
+		if mayDelete(cat) {
+			sweep = seen.Sweep(cat)
+		}
+	})
 	return sweep, err
+}
+
+// ofWholeTables leaves out the orphans of each table that has a live file which is not known to be in the store.
+// They may be that file's inputs, which an operator has put back to make it again.
+func (c *collector) ofWholeTables(ctx context.Context, store Store, seen *Seen, sweep *catalog.Sweep, orphans []string) []string {
+	whole := map[uint64]bool{}
+	return slices.DeleteFunc(orphans, func(orphan string) bool {
+		name, _ := catalog.ParsePath(seen.root, orphan)
+		if _, judged := whole[name.Table]; !judged {
+			unseen := map[string]uint64{}
+			for f := range sweep.Image(name.Table).LiveFiles {
+				if size, listed := seen.sizes[f.Path]; !listed || uint64(size) != f.Bytes {
+					unseen[f.Path] = f.Bytes
+				}
+			}
+			missing, err := Missing(ctx, c.env, store, unseen)
+			if len(missing) > 0 {
+				c.log.Warn("keeping a table's orphans, because a live file is missing from the store", "file", missing[0])
+			}
+			whole[name.Table] = err == nil && len(missing) == 0
+		}
+		return !whole[name.Table]
+	})
 }
 
 // deleteOrphans fails only if it could not judge. An orphan that the store keeps is met again by a later
@@ -99,10 +131,19 @@ func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) 
 		return nil
 	}
 	sweep, err := c.judge(ctx, seen)
+	if err != nil || sweep == nil {
+		return err
+	}
+	orphans := c.ofWholeTables(ctx, store, seen, sweep, sweep.Orphans(seen.paths))
+	if len(orphans) == 0 {
+		return nil
+	}
+	// The objects may have come back together with a backup that names them, so no earlier look will do.
+	needed, err := c.clearance(ctx, true)
 	if err != nil {
 		return err
 	}
-	orphans := sweep.Orphans(seen.paths)
+	orphans = slices.DeleteFunc(orphans, func(orphan string) bool { return needed(orphan) != nil })
 	undeleted, err := deleteAll(ctx, c.env, store, orphans)
 	for _, cause := range undeleted {
 		err = cause
@@ -126,12 +167,16 @@ func (c *collector) abortUploads(ctx context.Context, store Store, root, folder 
 		seen.Add(upload.Path)
 	}
 	sweep, err := c.judge(ctx, seen)
-	if err != nil {
+	if err != nil || sweep == nil {
 		return err
 	}
+	uploads = slices.DeleteFunc(uploads, func(upload s3store.Multipart) bool { return !sweep.Closed(upload.Path) })
+	if len(uploads) > 0 {
+		err = c.guard.Check(ctx)
+	}
 	for _, upload := range uploads {
-		if sweep.Closed(upload.Path) {
-			err = cmp.Or(err, store.AbortMultipart(ctx, upload))
+		if err == nil {
+			err = store.AbortMultipart(ctx, upload)
 		}
 	}
 	return err
@@ -214,31 +259,38 @@ type fullSweep struct {
 	// How long the latest pass has worked, and when it ended.
 	busy  time.Duration
 	ended time.Time
-	// Shard time when the latest pass began, and how many passes in a row began at that time.
-	timeMs int64
-	quiet  int
+	// The shard's activity when the latest pass began, and how many passes in a row found the same.
+	activity activity
+	quiet    int
+}
+
+// An activity changes whenever a lease opens or closes, which is what can make an orphan.
+type activity struct {
+	lastCounter uint64
+	openLeases  int
 }
 
 func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	var (
 		root, folder string
 		shard        uint32
-		timeMs       int64
+		now          activity
 	)
 	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
-		root, folder, shard, timeMs = c.Settings().GetRoot(), c.Folder(), c.Shard(), c.TimeMs()
+		root, folder, shard = c.Settings().GetRoot(), c.Folder(), c.Shard()
+		now = activity{c.LastCounter(), c.OpenLeases()}
 	})
 	if store == nil {
 		return minSweepRest, err
 	}
 	if s.after == "" {
-		if timeMs != s.timeMs {
+		if now != s.activity || now.openLeases > 0 {
 			s.quiet = 0
 		}
 		if s.since(s.ended) < max(minSweepRest<<s.quiet, restFactor*s.busy) {
 			return 2 * idleRest, nil
 		}
-		s.timeMs, s.busy = timeMs, 0
+		s.activity, s.busy = now, 0
 	}
 
 	start, seen := s.env.Now(), NewSeen(root)

@@ -33,13 +33,21 @@ type replaced struct {
 func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 	began := r.env.Now()
 	var tables []*catalog.Garbage
-	store, err := r.inspect(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(1) })
+	due := func(limit int) func(*catalog.Catalog) {
+		return func(c *catalog.Catalog) {
+			tables = nil
+			if mayDelete(c) {
+				tables = c.DueGarbage(limit)
+			}
+		}
+	}
+	store, err := r.inspect(ctx, due(1))
 	if err != nil || len(tables) == 0 {
 		return idleRest, err
 	}
 	// Garbage that was once due stays due, but only a current view knows whether deleting was paused.
-	if err := r.shard.Read(ctx, func(c *catalog.Catalog) { tables = c.DueGarbage(roundTables) }); err != nil {
-		return 0, err
+	if err := r.shard.Read(ctx, due(roundTables)); err != nil || len(tables) == 0 {
+		return idleRest, err
 	}
 	maxFiles := roundFiles
 	if store == nil {
@@ -56,7 +64,12 @@ func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 
 func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	var tables []*catalog.Garbage
-	held := func(c *catalog.Catalog) { tables = c.HeldGarbage() }
+	held := func(c *catalog.Catalog) {
+		tables = nil
+		if mayDelete(c) {
+			tables = c.HeldGarbage()
+		}
+	}
 	store, err := r.inspect(ctx, held)
 	if err != nil || len(tables) == 0 {
 		return heldRest, err
@@ -83,7 +96,12 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
 	var undeleted map[string]error
 	if store != nil {
-		unsound, err := checkOutputs(ctx, r.env, store, round.Outputs())
+		needed, err := r.clearance(ctx, false)
+		if err != nil {
+			return err
+		}
+		round.Spare(needed)
+		unsound, err := r.checkOutputs(ctx, store, round.Outputs())
 		if err != nil {
 			return err
 		}

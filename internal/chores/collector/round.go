@@ -70,11 +70,25 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
 }
 
+// Spare keeps each removal that has a file which something still needs.
+func (r *Round) Spare(needed func(path string) error) {
+	for i := range r.removals {
+		rm := &r.removals[i]
+		for _, path := range rm.Paths {
+			if rm.kept = needed(path); rm.kept != nil {
+				break
+			}
+		}
+	}
+}
+
 // Outputs returns the live files that must be in the store, at their sizes, before their inputs go.
 func (r *Round) Outputs() []*tampv1.File {
 	var outputs []*tampv1.File
 	for i := range r.removals {
-		outputs = append(outputs, r.removals[i].Outputs...)
+		if r.removals[i].kept == nil {
+			outputs = append(outputs, r.removals[i].Outputs...)
+		}
 	}
 	return outputs
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 
@@ -20,8 +21,8 @@ import (
 const (
 	parallelChecks  = 8
 	parallelDeletes = 4
-	// So many failed checks in one round mean that the store is down, not that some objects are bad.
-	maxFailedChecks = 16
+	// After so many failed checks in one folder, a round does not ask for its other outputs.
+	maxFailedChecks = 4
 )
 
 // Store is what the collector needs of an object store. The methods are those of s3store.Store.
@@ -31,45 +32,65 @@ type Store interface {
 	Delete(ctx context.Context, paths []string) (failed map[string]error)
 	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
 	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
-	Close()
 }
 
-// OpenS3 opens the store with the credentials in this process's environment.
-func OpenS3(config *tampv1.Store) (Store, error) { return s3store.Open(config) }
-
-// checkOutputs returns why each output that is not known to be sound is not. It fails if the store is down.
-func checkOutputs(ctx context.Context, env chores.Env, store Store, outputs []*tampv1.File) (map[string]error, error) {
+// checkOutputs returns why each output that is not known to be sound is not. It fails only if the store is down, so
+// a table whose objects the store refuses to describe holds up no other.
+func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*tampv1.File) (map[string]error, error) {
+	type trouble struct {
+		failures int
+		cause    error
+	}
 	var (
-		mu      sync.Mutex
-		unsound = map[string]error{}
-		failed  int
+		mu       sync.Mutex
+		unsound  = map[string]error{}
+		byFolder = map[string]trouble{}
 	)
 	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(env.Parallel(parallelChecks))
+	checks.SetLimit(c.env.Parallel(parallelChecks))
 	for _, output := range outputs {
 		checks.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			size, err := store.Stat(ctx, output.Path)
+			folder := path.Dir(output.Path)
 			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case errors.Is(err, fs.ErrNotExist):
-				unsound[output.Path] = fmt.Errorf("the output %s is not in the store", output.Path)
-			case err != nil:
-				unsound[output.Path] = err
-				if failed++; failed >= min(maxFailedChecks, len(outputs)) {
-					return err
-				}
-			case uint64(size) != output.Bytes:
-				unsound[output.Path] = fmt.Errorf("the output %s has %d bytes, but was committed with %d", output.Path, size, output.Bytes)
+			known := byFolder[folder]
+			mu.Unlock()
+			fault, answered := known.cause, true
+			if known.failures < maxFailedChecks {
+				answered, fault = checkOutput(ctx, store, output)
 			}
-			return nil
+			if fault == nil {
+				return nil
+			}
+			mu.Lock()
+			unsound[output.Path] = fault
+			if !answered {
+				byFolder[folder] = trouble{byFolder[folder].failures + 1, fault}
+			}
+			mu.Unlock()
+			if answered {
+				return nil
+			}
+			return c.guard.Check(ctx)
 		})
 	}
 	err := checks.Wait()
 	return unsound, err
+}
+
+// checkOutput returns why an output is not known to be sound, and whether the store gave an answer.
+func checkOutput(ctx context.Context, store Store, output *tampv1.File) (answered bool, fault error) {
+	switch size, err := store.Stat(ctx, output.Path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return true, fmt.Errorf("the output %s is not in the store", output.Path)
+	case err != nil:
+		return false, err
+	case uint64(size) != output.Bytes:
+		return true, fmt.Errorf("the output %s has %d bytes, but was committed with %d", output.Path, size, output.Bytes)
+	}
+	return true, nil
 }
 
 // deleteAll returns the cause for each path that may remain. It fails if none went: the store is down.

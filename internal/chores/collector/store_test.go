@@ -47,7 +47,7 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	}
 
 	outputs := []*tampv1.File{{Path: paths[0], Bytes: 3}, {Path: paths[1], Bytes: 4}, {Path: "tamp/absent", Bytes: 3}}
-	unsound, err := checkOutputs(t.Context(), chores.Machine{}, store, outputs)
+	unsound, err := (&collector{env: chores.Machine{}}).checkOutputs(t.Context(), store, outputs)
 	if err != nil || len(unsound) != 2 || unsound[paths[0]] != nil {
 		t.Fatal(unsound, err)
 	}

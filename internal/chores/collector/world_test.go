@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -33,6 +34,9 @@ type bucket struct {
 	down     bool
 	// Paths with this prefix cannot be deleted.
 	locked string
+	// Paths with this prefix cannot be asked for.
+	denied string
+	needed []string
 	// Runs before each request of that kind, without the lock.
 	beforeDelete, afterList func()
 }
@@ -64,8 +68,15 @@ func (b *bucket) hook(f *func()) {
 }
 
 func (b *bucket) Stat(_ context.Context, path string) (size int64, err error) {
-	found := false
-	if err = b.request(func() { size, found = b.objects[path] }); err == nil && !found {
+	var found, denied bool
+	err = b.request(func() {
+		size, found = b.objects[path]
+		denied = b.denied != "" && strings.HasPrefix(path, b.denied)
+	})
+	switch {
+	case denied:
+		err = fs.ErrPermission
+	case err == nil && !found:
 		err = fs.ErrNotExist
 	}
 	return size, err
@@ -76,7 +87,7 @@ func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.E
 	err = b.request(func() {
 		for _, path := range slices.Sorted(maps.Keys(b.objects)) {
 			if strings.HasPrefix(path, prefix) && path > after && len(page) < s3store.PageSize {
-				page = append(page, s3store.Entry{Path: path})
+				page = append(page, s3store.Entry{Path: path, Bytes: b.objects[path]})
 			}
 		}
 	})
@@ -111,7 +122,19 @@ func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) err
 	})
 }
 
-func (b *bucket) Close() {}
+// The bucket is its own Guard.
+func (b *bucket) Check(context.Context) error { return b.request(func() {}) }
+
+func (b *bucket) Needed(context.Context, bool) (func(string) error, error) {
+	var needed []string
+	b.with(func() { needed = b.needed })
+	return func(path string) error {
+		if slices.Contains(needed, path) {
+			return errors.New("it is needed")
+		}
+		return nil
+	}, nil
+}
 
 // world is a real catalog, a bucket and the collectors of two replicas, on virtual time.
 type world struct {
@@ -136,15 +159,25 @@ func inWorld(t *testing.T, test func(*world)) {
 func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *world {
 	settings := &tampv1.Settings{DeleteDelayMs: uint64(deleteDelay.Milliseconds()), Store: &tampv1.Store{Endpoint: endpoint}}
 	w := &world{T: t, bucket: b, start: time.Now(), catalog: catalog.New(0, incarnation, settings)}
+	first := &wire.Stamp{Counter: 1}
+	for _, kind := range []wire.StampStep_Kind{wire.StampStep_KIND_START, wire.StampStep_KIND_WRITTEN} {
+		w.apply(&wire.Command{Op: &wire.Command_Stamp{Stamp: &wire.StampStep{Kind: kind, Stamp: first, Incarnation: incarnation}}})
+	}
 	var collectors sync.WaitGroup
 	for id := range 2 {
 		collectors.Go(func() {
-			Run(t.Context(), replica{w, id}, func(*tampv1.Store) (Store, error) { return b, nil }, slog.New(slog.DiscardHandler))
+			w.run(t.Context(), replica{w, id})
 		})
 	}
 	t.Cleanup(collectors.Wait)
 	w.create("t")
 	return w
+}
+
+func (w *world) run(ctx context.Context, shard Shard) {
+	env, log := chores.Machine{}, slog.New(slog.DiscardHandler)
+	open := func(*tampv1.Store) (Store, error) { return w.bucket, nil }
+	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, shard, w.bucket, open, log))
 }
 
 type replica struct {

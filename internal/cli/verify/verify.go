@@ -190,7 +190,10 @@ func folderOf(p string) string {
 }
 
 func (v *verifier) restOfRoot(ctx context.Context) error {
-	v.searched[v.Root+"/backups/"] = true
+	// These hold the coordinators' own records.
+	for _, folder := range []string{"backups", "stamps", "exports", "revocations", "lineages"} {
+		v.searched[v.Root+"/"+folder+"/"] = true
+	}
 	return v.search(ctx, "", v.Root+"/", func(e s3store.Entry) (known bool, skipTo string) {
 		for folder := folderOf(e.Path); folder != ""; folder = folderOf(folder[:len(folder)-1]) {
 			if v.searched[folder] {

@@ -112,6 +112,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
 	}
+	if t.deletingPaused && !deletingPaused {
+		c.suspects.Insert(t.table)
+	}
 	t.mergingPaused, t.deletingPaused, t.exported = mergingPaused, deletingPaused, exported
 	c.unblockGarbage(t)
 	if req.GetPolicy() != nil || req.MergingPaused != nil {

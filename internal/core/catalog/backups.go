@@ -195,7 +195,7 @@ func (c *Catalog) openHolds() {
 }
 
 func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
-	s.BackupFiles = uint64(c.gauges.kept)
+	s.BackupFiles, s.StoreTrouble = uint64(c.gauges.kept), c.stamps.GetTrouble()
 	if c.shard != BackupShard {
 		return
 	}
@@ -203,11 +203,7 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 	if from := c.backups.ScheduleMs; from > 0 {
 		s.BackupDueUnixMs = uint64(from) + c.settings.GetBackupEveryMs()
 	}
-	for _, h := range c.backups.Holds {
-		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
-			s.BackupUnixMs = h.Number
-		}
-	}
+	s.BackupUnixMs = c.NewestBackup()
 }
 
 // Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
@@ -220,7 +216,8 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	if settings.GetRoot() != c.settings.GetRoot() {
 		return fmt.Errorf("the backup names files under the root %q, not %q", c.settings.GetRoot(), settings.GetRoot())
 	}
-	c.settings = settings
+	// Stamps are kept under the id of the cluster, which is a new one.
+	c.settings, c.stamps = settings, nil
 	c.reincarnate(&wire.Reincarnate{Incarnation: genesis.GetIncarnation()})
 	for _, old := range c.credentials.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {

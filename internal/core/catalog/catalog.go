@@ -63,6 +63,7 @@ type Catalog struct {
 	builds   buildList
 	ledger   ledger
 	backups  backups
+	stamps   *wire.Stamps // Replaced, never changed.
 
 	// The rest is derived.
 	gauges         gauges
@@ -180,6 +181,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.collected(op.Collected)
 	case *wire.Command_Divergence:
 		return c.noteDivergence(op.Divergence)
+	case *wire.Command_Stamp:
+		return c.stampStep(op.Stamp)
 	case *wire.Command_Backup:
 		return c.backupStep(op.Backup)
 	case *wire.Command_Reincarnate:

@@ -60,6 +60,11 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
 		switch {
 		case sameName && sameSecret && old.Role == req.GetRole() && old.Suspended:
+			if c.LostHistory() {
+				refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, `the store has yet to say whether %q was revoked; see "tamp status"`, old.Name)
+				refusal.Refusal.RetryAfterMs = 200
+				return refusal
+			}
 			return c.copyCredential(made)
 		case sameName && sameSecret && old.Role == req.GetRole() && !old.Revoked:
 			return &wire.Outcome{Credential: old}

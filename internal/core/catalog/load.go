@@ -39,6 +39,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
+	c.stamps = h.GetStamps()
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}

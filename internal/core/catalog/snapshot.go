@@ -81,6 +81,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
+		Stamps:      c.stamps,
 	}
 	return f
 }

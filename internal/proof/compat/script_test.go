@@ -124,6 +124,7 @@ func (s *script) override(round string, incarnation uint32) {
 	s.do(`%s {name: "reader-%s" role: ROLE_READER digest: "%032s"}`, command, round, "r"+round)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 	s.do(`reincarnate {incarnation: %d suspend_credentials: true}`, incarnation)
+	s.do(`stamp {kind: KIND_START stamp {counter: %d random: 1} incarnation: %[1]d}`, incarnation)
 	s.alter(name, `exported: true`)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 

@@ -42,9 +42,11 @@ func startArchivist(c *client) {
 // act ignores errors, since what counts is what the store then holds.
 func (a archivist) act(ctx context.Context) {
 	if !a.weather.healed && a.oneIn(2) {
-		begin := backup.Begin(a.plan.genesis, a.Uint64()|1)
-		n := pick(a.world, a.nodes...)
-		begin.WallMs = a.wallClock(n).UnixMilli()
+		now, err := a.vault.Now(ctx)
+		if err != nil {
+			return
+		}
+		begin, n := backup.Begin(a.plan.genesis, a.Uint64()|1, now), pick(a.world, a.nodes...)
 		commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: begin}}, func(*wire.Outcome) {})
 	}
 	stored, _ := a.vault.List(ctx)

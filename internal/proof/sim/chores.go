@@ -7,8 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -28,9 +27,7 @@ type choreHost struct{ h *host }
 
 func startChores(h *host) {
 	c, log, store := choreHost{h}, slog.New(slog.DiscardHandler), bucket{h.world}
-	collecting, _ := collector.Chores(c, c, func(*tampv1.Store) (collector.Store, error) { return store, nil }, log)
-	keeping := backup.Chores(c, h.plan.genesis, h.group.id, c, func(s *tampv1.Settings) (*backup.Vault, error) { return backup.NewVault(store, s), nil }, log)
-	for _, chore := range append(collecting, keeping...) {
+	for _, chore := range roster.Chores(c, h.plan.genesis, h.group.id, c, func(*tampv1.Store) (bucket, error) { return store, nil }, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
 }
@@ -126,4 +123,17 @@ func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) 
 	c.h.reach("backup step: " + step.GetKind().String())
 	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
 	return outcome.GetBackup(), err
+}
+
+// Stamp implements stamp.Shard.
+func (c choreHost) Stamp(_ context.Context, step *wire.StampStep) error {
+	c.h.reach("stamp step: " + step.GetKind().String())
+	_, err := c.perform(c.h.group.id, &wire.Command{Op: &wire.Command_Stamp{Stamp: step}})
+	return err
+}
+
+// Now gives the store's clock, which no node's skew moves.
+func (b bucket) Now(context.Context, string) (now time.Time, err error) {
+	err = b.request(func() { now = choreEpoch.Add(b.w.now * choreSpeed) })
+	return now, err
 }

@@ -38,6 +38,9 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, err
 	}
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
+	if err == nil && req.Exported != nil {
+		err = s.recordExport(ctx, outcome.GetTable())
+	}
 	return outcome.GetTable(), err
 }
 

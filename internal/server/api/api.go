@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,6 +30,7 @@ const (
 type Service struct {
 	tampv1.UnimplementedTampServer
 	node         *node.Node
+	store        roster.Connection
 	certificate  Certificate
 	longListings listingShares
 	pieces       pieceMemo

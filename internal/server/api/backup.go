@@ -18,9 +18,13 @@ func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequ
 	if err != nil {
 		return nil, err
 	}
+	now, err := s.storeTime(ctx)
+	if err != nil {
+		return nil, err
+	}
 	request := cmp.Or(req.GetRequest(), backup.NewRequest())
 	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
-		hold, err := s.LogBackupStep(ctx, catalog.BackupShard, backup.Begin(genesis, request))
+		hold, err := s.LogBackupStep(ctx, catalog.BackupShard, backup.Begin(genesis, request, now))
 		if err != nil {
 			return nil, err
 		}

@@ -53,6 +53,9 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 	if err == nil {
 		// With the digest, a shard that has yet to get the credential keeps it out for good.
 		missed = s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
+		if err := s.recordRevocation(ctx, outcome.Credential); err != nil {
+			return nil, err
+		}
 	} else if missed = s.tellCopies(ctx, byName); status.Code(err) == codes.Unavailable {
 		missed = slices.Insert(missed, 0, catalog.CredentialShard)
 	} else {

@@ -24,6 +24,9 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := checkStore(store); err != nil {
 		return nil, err
 	}
+	if err := s.vetStore(ctx, req); err != nil {
+		return nil, err
+	}
 	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {

@@ -125,6 +125,9 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, warning)
 		}
 	}
+	if i := slices.IndexFunc(c.Shards, func(s *tampv1.ShardStatus) bool { return s.StoreTrouble != "" }); i >= 0 {
+		warn(`Deleting and backups have stopped, because %s. See "The store is not the cluster's own" in the runbook.`, c.Shards[i].StoreTrouble)
+	}
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
@@ -151,7 +154,7 @@ func (c *cluster) warn() {
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {
-		warn(`Kept because the outputs that replaced them are missing, or the store refuses to delete them: %s. See "Garbage is held" in the runbook.`,
+		warn(`Kept because the outputs that replaced them are missing, the store refuses to delete them, or another cluster or a forgotten backup needs them: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
 }

@@ -264,7 +264,9 @@ type Settings struct {
 	// The time between scheduled backups, in a cluster with a store. Default 1 hour.
 	BackupEveryMs uint64 `protobuf:"varint,50,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`
 	// How many complete backups are kept. Default 24.
-	BackupsKept   uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
+	BackupsKept uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
+	// The revision at which the store was last moved, or accepted as it is. Configure sets it, and ignores any that is given.
+	StoreAccepted uint64 `protobuf:"varint,100,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Settings) GetBackupEveryMs() uint64 {
 func (x *Settings) GetBackupsKept() uint32 {
 	if x != nil {
 		return x.BackupsKept
+	}
+	return 0
+}
+
+func (x *Settings) GetStoreAccepted() uint64 {
+	if x != nil {
+		return x.StoreAccepted
 	}
 	return 0
 }
@@ -632,6 +641,8 @@ type ShardStatus struct {
 	BackupFailure string `protobuf:"bytes,52,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
 	// Only in shard 0: when the next scheduled backup is due, in Unix ms. 0 without a store.
 	BackupDueUnixMs uint64 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
+	// Why the shard does not take the store for its own, and so deletes nothing. Empty if it does.
+	StoreTrouble string `protobuf:"bytes,100,opt,name=store_trouble,json=storeTrouble,proto3" json:"store_trouble,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
@@ -917,6 +928,13 @@ func (x *ShardStatus) GetBackupDueUnixMs() uint64 {
 		return x.BackupDueUnixMs
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetStoreTrouble() string {
+	if x != nil {
+		return x.StoreTrouble
+	}
+	return ""
 }
 
 func (x *ShardStatus) GetFailingJobs() uint64 {
@@ -1930,7 +1948,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\x8c\x03\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xb3\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -1943,7 +1961,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
-	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\"#\n" +
+	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
+	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"F\n" +
 	"\x06Member\x12\x0e\n" +
@@ -1959,7 +1978,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
-	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\x8b\f\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xb0\f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -1997,7 +2016,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\fbackup_files\x182 \x01(\x04R\vbackupFiles\x12$\n" +
 	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
 	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
-	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12!\n" +
+	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12#\n" +
+	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +

@@ -1794,8 +1794,11 @@ func (x *InitRequest) GetId() uint64 {
 }
 
 type ConfigureRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Take the store for the cluster's own as it is, whatever it lacks. Without this, a move to a server that lacks
+	// a live file or the newest backup is refused. A backup that is not there stops holding its files, for good.
+	AcceptStore   bool `protobuf:"varint,100,opt,name=accept_store,json=acceptStore,proto3" json:"accept_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,6 +1838,13 @@ func (x *ConfigureRequest) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ConfigureRequest) GetAcceptStore() bool {
+	if x != nil {
+		return x.AcceptStore
+	}
+	return false
 }
 
 type OverrideRequest struct {
@@ -2119,9 +2129,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\"I\n" +
 	"\vInitRequest\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"A\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"d\n" +
 	"\x10ConfigureRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\";\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
+	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
 	"\x0fOverrideRequest\x12(\n" +
 	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"=\n" +
 	"\rStatusRequest\x12\x16\n" +

@@ -1,0 +1,105 @@
+package backup_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func (r *rig) wantFailure(text string, args ...string) {
+	r.t.Helper()
+	if out, err := run(r.ctx, "", args...); err == nil || !strings.Contains(err.Error(), text) {
+		r.t.Errorf("tamp %v gave %q, %v; want a failure with %q", args, out, err, text)
+	}
+}
+
+func (r *rig) objectsUnder(prefix string) (n int) {
+	must(r.t, r.store.Walk(r.ctx, prefix, func(s3store.Entry) { n++ }))
+	return n
+}
+
+func TestLatestAndTheFlagsPickNoOtherClustersBackup(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	endpoint := r.Settings.Store.Endpoint
+	beside, elsewhere := servertest.StartNode(t).Address, servertest.StartNode(t).Address
+	r.tamp("init", beside, "--store-endpoint", endpoint, "--shards", "1")
+	r.tamp("init", elsewhere, "--store-endpoint", endpoint, "--shards", "1", "--root", "other")
+	own, others := r.tamp("backup", "create"), r.tamp("backup", "create", "--cluster", elsewhere)
+	r.await("both clusters to stamp the root", func() bool { return r.objectsUnder("tamp/lineages/") == 2 })
+
+	r.wantFailure("no complete backup of its own", "backup", "check", "latest", "--cluster", beside)
+	r.wantFailure("no complete backup of its own", "export", "--backup", "latest", "--cluster", beside)
+	r.wantFailure("several clusters", "backup", "check", "latest", "--store-endpoint", endpoint)
+	r.wantFailure("NoSuchBucket", "backup", "list", "--bucket", "absent")
+	besides := r.tamp("backup", "create", "--cluster", beside)
+	for want, flags := range map[string][]string{own: {"--root", "tamp"}, besides: {"--cluster", beside}, others: {"--root", "other"}} {
+		if got := r.tamp(append([]string{"backup", "check", "latest"}, flags...)...); !strings.Contains(got, want) {
+			t.Errorf("with %v, got %s; want %s", flags, got, want)
+		}
+	}
+}
+
+func TestExportsAndRevocationsAreInTheStoreWhenTheyAreAcknowledged(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	r.write(r.createTables(3), 1)
+	r.tamp("pause", "--all", "--deleting")
+	r.tamp("export")
+	must(t, r.Client.CreateCredential(r.ctx, "old", tampv1.Role_ROLE_READER, client.NewSecret()))
+	r.tamp("credential", "revoke", "old")
+	if exports, revocations := r.objectsUnder("tamp/exports/"), r.objectsUnder("tamp/revocations/"); exports != 3 || revocations != 1 {
+		t.Errorf("the store has %d exports and %d revocations", exports, revocations)
+	}
+	r.tamp("resume", "t0", "--deleting", "--exported")
+	if exports := r.objectsUnder("tamp/exports/"); exports != 2 {
+		t.Errorf("the store has %d exports", exports)
+	}
+}
+
+// With four nodes, each lacks a replica of some shard.
+func TestTheAPIRefusesAMoveToAStoreThatLacksAnything(t *testing.T) {
+	r := start(t, local.Config{Nodes: 4, Shards: 4})
+	other, err := local.Start(r.ctx, local.Config{Nodes: 1, Shards: 1, Credentials: r.Credentials, Settings: &tampv1.Settings{Root: "unused"}, StoreArgs: []string{"--no-sync"}})
+	must(t, err)
+	defer other.Close()
+	target, err := s3store.Open(other.Settings.Store)
+	must(t, err)
+	copyObject := func(object s3store.Entry) {
+		body, err := r.store.Get(r.ctx, object.Path, 0, object.Bytes)
+		must(t, err)
+		must(t, target.PutStream(r.ctx, object.Path, body, object.Bytes))
+	}
+	move := &tampv1.Settings{Store: &tampv1.Store{Endpoint: other.Settings.Store.Endpoint}}
+	wantRefusal := func(text string) {
+		t.Helper()
+		if _, err := r.Client.Configure(r.ctx, move); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) || !strings.Contains(err.Error(), text) {
+			t.Fatalf("got %v, want a refusal with %q", err, text)
+		}
+	}
+	tables := r.createTables(12)
+	r.write(tables, 1)
+	id := r.tamp("backup", "create")
+	files := r.stored()
+	for _, path := range files {
+		must(t, r.store.Walk(r.ctx, path, copyObject))
+	}
+	wantRefusal("lacks the newest backup")
+	must(t, r.store.Walk(r.ctx, "tamp/backups/"+id+"/complete", copyObject))
+	must(t, r.store.Walk(r.ctx, "tamp/backups/"+id+"/shard-", copyObject))
+	for _, path := range files {
+		target.Delete(r.ctx, []string{path})
+		wantRefusal(path)
+		must(t, r.store.Walk(r.ctx, path, copyObject))
+	}
+	_, err = r.Client.Configure(r.ctx, move)
+	must(t, err)
+
+	// The stamps were not copied, and the shards start afresh.
+	r.store = target
+	r.tamp("backup", "create")
+	r.await("a stamp in the new store", func() bool { return r.objectsUnder("tamp/stamps/") > 0 })
+}

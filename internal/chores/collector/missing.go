@@ -1,0 +1,93 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// So few files of one folder are asked for one by one. For more, a listing is cheaper.
+const maxSingleChecks = 4
+
+// Missing returns, in order, the paths that the store lacks or has at another size.
+func Missing(ctx context.Context, env chores.Env, store Store, sizes map[string]uint64) ([]string, error) {
+	byFolder := map[string][]string{}
+	for _, file := range slices.Sorted(maps.Keys(sizes)) {
+		folder, _ := path.Split(file)
+		byFolder[folder] = append(byFolder[folder], file)
+	}
+	var (
+		mu      sync.Mutex
+		missing []string
+	)
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(env.Parallel(parallelChecks))
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		checks.Go(func() error {
+			stored, err := sizesOf(ctx, store, folder, byFolder[folder])
+			mu.Lock()
+			defer mu.Unlock()
+			for _, file := range byFolder[folder] {
+				if size, found := stored[file]; !found || uint64(size) != sizes[file] {
+					missing = append(missing, file)
+				}
+			}
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
+	}
+	slices.Sort(missing)
+	return missing, nil
+}
+
+// sizesOf looks up some files of one folder, which are in order.
+func sizesOf(ctx context.Context, store Store, folder string, files []string) (map[string]int64, error) {
+	stored := make(map[string]int64, len(files))
+	for len(files) > maxSingleChecks {
+		// Each page starts just before the next file, so other objects in the folder cost few requests.
+		page, err := store.List(ctx, folder, justBefore(files[0]))
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page {
+			stored[object.Path] = object.Bytes
+		}
+		if len(page) < s3store.PageSize {
+			return stored, nil
+		}
+		passed, found := slices.BinarySearch(files, page[len(page)-1].Path)
+		if found {
+			passed++
+		}
+		if passed == 0 {
+			break
+		}
+		files = files[passed:]
+	}
+	for _, file := range files {
+		size, err := store.Stat(ctx, file)
+		if err == nil {
+			stored[file] = size
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return stored, nil
+}
+
+// justBefore returns a path that sorts before the given one, and near it.
+func justBefore(file string) string {
+	runes := []rune(file)
+	return string(runes[:len(runes)-1])
+}

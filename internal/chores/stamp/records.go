@@ -1,0 +1,140 @@
+package stamp
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// An override or a restore goes back to an older catalog. If that forgot an export, the cluster would delete files which
+// another has imported. If it forgot a revocation, a leaked credential would work again. So each is also an empty object:
+//
+//	ROOT/exports/CLUSTER/SHARD/TABLE_ID-HASH   the hash is of the table's name, since a lost id is issued again
+//	ROOT/revocations/CLUSTER/HASH              the hash is of the credential's digest
+//	ROOT/lineages/INCARNATION                  a cluster with this first incarnation, or one restored from it, uses the root
+//
+// The call that exports or revokes writes the object before it answers. A shard reads them only after it has lost history.
+
+const parallelRecords = 16
+
+// Records are one cluster's exports and revocations in a store.
+type Records struct {
+	Store   Store
+	Root    string
+	Cluster uint64
+}
+
+func (r Records) exports(shard uint32) string {
+	return fmt.Sprintf("%s/exports/%016x/%d/", r.Root, r.Cluster, shard)
+}
+
+func (r Records) revocations() string { return fmt.Sprintf("%s/revocations/%016x/", r.Root, r.Cluster) }
+
+func exportName(id uint64, table string) string {
+	return fmt.Sprintf("%d-%016x", id, xxhash.Sum64String(table))
+}
+
+func revocationName(c *tampv1.Credential) string {
+	return fmt.Sprintf("%016x", xxhash.Sum64(c.GetDigest()))
+}
+
+// NoteExport makes the store say whether a table is exported, as the table does.
+func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
+	path := r.exports(catalog.ShardOfTableID(table.GetId())) + exportName(table.GetId(), table.GetSpec().GetName())
+	if table.GetExported() {
+		return putEmpty(ctx, r.Store, path)
+	}
+	return r.Store.Delete(ctx, []string{path})[path]
+}
+
+// NoteRevocation makes the store say that a credential is revoked.
+func (r Records) NoteRevocation(ctx context.Context, c *tampv1.Credential) error {
+	return putEmpty(ctx, r.Store, r.revocations()+revocationName(c))
+}
+
+// Lineages counts the clusters that have used a root. One that was restored counts with the one that it came from.
+func Lineages(ctx context.Context, store Store, root string) (n int, err error) {
+	err = store.Walk(ctx, root+"/lineages/", func(s3store.Entry) { n++ })
+	return n, err
+}
+
+// A fact is something that the catalog and the store should both know: a table's export, or a credential's revocation.
+type fact struct {
+	name      string
+	inCatalog bool
+	// recall adds the fact to the step, for a catalog that has forgotten it.
+	recall func()
+}
+
+// reconcile gives the store the facts that only the catalog has, as after an upgrade or a move. After a loss of history
+// it also adds to the step those that only the store has.
+func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) error {
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	var exports, revocations []fact
+	err = s.shard.Read(ctx, func(c *catalog.Catalog) {
+		for t := range c.TablesAfter(0) {
+			if id := t.ID(); v.lostHistory || t.Exported() {
+				exports = append(exports, fact{exportName(id, t.Spec().GetName()), t.Exported(), func() { step.Exported = append(step.Exported, id) }})
+			}
+		}
+		for _, credential := range c.Credentials().GetCredentials() {
+			if v.lostHistory || credential.Revoked && s.id == catalog.CredentialShard {
+				revocations = append(revocations, fact{revocationName(credential), credential.Revoked, func() { step.Revoked = append(step.Revoked, credential.Name) }})
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	own := Records{store, v.settings.GetRoot(), s.genesis.GetClusterId()}
+	// A restored cluster reads its parent's records once, and from then on has its own.
+	parent := own
+	if !v.everStamped {
+		_, _ = fmt.Sscanf(s.genesis.GetRestoredFrom(), "%016x-", &parent.Cluster)
+	}
+	if err := s.share(ctx, store, v, exports, own.exports(s.id), parent.exports(s.id)); err != nil {
+		return err
+	}
+	if err := s.share(ctx, store, v, revocations, own.revocations(), parent.revocations()); err != nil || s.id != catalog.BackupShard {
+		return err
+	}
+	return putEmpty(ctx, store, fmt.Sprintf("%s/lineages/%08x", own.Root, v.firstIncarnation))
+}
+
+// share reconciles the facts of one kind, which the store keeps in a folder of the cluster's own and in one of its parent's.
+func (s *Stamper) share(ctx context.Context, store Store, v view, facts []fact, own, parent string) error {
+	if len(facts) == 0 {
+		return nil
+	}
+	stored := map[string]bool{}
+	note := func(object s3store.Entry) { stored[object.Path] = true }
+	err := store.Walk(ctx, own, note)
+	if err == nil && parent != own {
+		err = store.Walk(ctx, parent, note)
+	}
+	if err != nil {
+		return err
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(s.env.Parallel(parallelRecords))
+	for _, f := range facts {
+		forgotten := v.lostHistory && !f.inCatalog && (stored[own+f.name] || stored[parent+f.name])
+		if forgotten {
+			f.recall()
+		}
+		if (forgotten || f.inCatalog) && !stored[own+f.name] {
+			writes.Go(func() error { return putEmpty(ctx, store, own+f.name) })
+		}
+	}
+	return writes.Wait()
+}

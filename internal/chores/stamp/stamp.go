@@ -1,0 +1,304 @@
+// Package stamp ties a shard to its object store, so that it deletes only from the store that it has been writing to.
+//
+// A stamp is an empty object, ROOT/stamps/CLUSTER/SHARD/COUNTER-RANDOM. The leader logs its name, writes it, and logs that it
+// is written. It does so every half minute, and after each backup. Before anything is deleted, the folder is listed:
+//
+//   - If the last written stamp is missing, the store is empty, rolled back or another one. What it lacks was not deleted on
+//     purpose, and what it has may be the only copy.
+//   - If it has a later stamp that the log never named, a copy of this shard is running, and may need what is garbage here.
+//
+// Either way the shard stops stamping and deleting, and says why in its status, until the listing is right again or an
+// operator accepts the store. No conditional write is needed, because two writers never use the same name.
+//
+// The package also keeps in the store the exports and revocations that must outlive a loss of the catalog's history.
+package stamp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const (
+	// A copy that starts beside a running shard waits for longer than this, and so finds a stamp that it never named.
+	stampEvery = 30 * time.Second
+	// How often a leader looks at its own catalog for a reason to stamp sooner.
+	idleRest = 200 * time.Millisecond
+	// A new series leaves this gap, so that a late write of the old series cannot pass for a later stamp.
+	seriesGap = 1000
+)
+
+// Store is what stamps need of an object store. The methods are those of s3store.Store.
+type Store interface {
+	Walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error
+	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
+	Delete(ctx context.Context, paths []string) (failed map[string]error)
+}
+
+// A Shard is a replica through which the steps of stamps are logged.
+type Shard interface {
+	chores.Shard
+	// Stamp returns once the step is applied.
+	Stamp(context.Context, *wire.StampStep) error
+}
+
+// A Stamper writes and checks the stamps of one replica of a shard.
+type Stamper struct {
+	env     chores.Env
+	genesis *tampv1.Genesis
+	id      uint32
+	shard   Shard
+	open    func(*tampv1.Store) (Store, error)
+	log     *slog.Logger
+	// Only the chore uses this.
+	stampedAt time.Time
+}
+
+// New returns the stamper of a replica. It calls open for every use of the store, and never closes one.
+func New(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) *Stamper {
+	return &Stamper{env: env, genesis: genesis, id: id, shard: shard, open: open, log: log}
+}
+
+// Chore returns the chore that writes the stamps.
+func (s *Stamper) Chore() chores.Chore {
+	return chores.Chore{Name: "stamping the store", Step: s.step, Idle: idleRest}
+}
+
+// A view is what a stamper takes from the catalog.
+type view struct {
+	stamps   *wire.Stamps
+	settings *tampv1.Settings
+	// The first incarnation is the same in every cluster that was restored from this one's backups.
+	firstIncarnation, incarnation uint32
+	newestBackup                  uint64
+
+	everStamped, current, lostHistory, coldStart, hasTables bool
+}
+
+func (v *view) take(c *catalog.Catalog) {
+	*v = view{
+		stamps: c.Stamps(), settings: c.Settings(),
+		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(), newestBackup: c.NewestBackup(),
+		everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
+	}
+	for range c.TablesAfter(0) {
+		v.hasTables = true
+		break
+	}
+}
+
+// A Trouble says why the store is not taken for the shard's own.
+type Trouble string
+
+func (t Trouble) Error() string { return string(t) }
+
+const (
+	missingStamp Trouble = "the store lacks the last stamp that was written to it, so it is empty, rolled back or another one"
+	foreignStamp Trouble = "the store has a stamp that this cluster did not write, so a copy of the cluster is running or has run"
+)
+
+// A stamp is wire.Stamp in a form that can be compared. The zero stamp is none.
+type stamp struct{ counter, random uint64 }
+
+const stampFormat = "%020d-%016x"
+
+func stampOf(s *wire.Stamp) stamp { return stamp{s.GetCounter(), s.GetRandom()} }
+
+func (s stamp) String() string { return fmt.Sprintf(stampFormat, s.counter, s.random) }
+
+func (s *Stamper) folder(v view) string {
+	return fmt.Sprintf("%s/stamps/%016x/%d/", v.settings.GetRoot(), s.genesis.GetClusterId(), s.id)
+}
+
+// list returns the shard's stamps, by rising counter. It ignores any other object.
+func (s *Stamper) list(ctx context.Context, v view) (found []stamp, err error) {
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return nil, err
+	}
+	err = store.Walk(ctx, s.folder(v), func(object s3store.Entry) {
+		var parsed stamp
+		name := strings.TrimPrefix(object.Path, s.folder(v))
+		if _, err := fmt.Sscanf(name, stampFormat, &parsed.counter, &parsed.random); err == nil && parsed.String() == name {
+			found = append(found, parsed)
+		}
+	})
+	return found, err
+}
+
+// judge compares a listing with what the log says. It returns "" if the store is the shard's own.
+func (v view) judge(found []stamp) Trouble {
+	written, named := stampOf(v.stamps.GetWritten()), stampOf(v.stamps.GetNamed())
+	switch {
+	case v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted():
+		return ""
+	case v.lostHistory:
+		// Later stamps are those of the lost history, which may have removed this one.
+		if written.counter > 0 && !slices.ContainsFunc(found, func(s stamp) bool { return s.counter >= written.counter }) {
+			return missingStamp
+		}
+		return ""
+	}
+	oldest := written.counter
+	if oldest == 0 {
+		oldest = named.counter
+	}
+	if slices.ContainsFunc(found, func(s stamp) bool { return s.counter >= oldest && s != written && s != named }) {
+		return foreignStamp
+	}
+	if written.counter > 0 && !slices.Contains(found, written) {
+		return missingStamp
+	}
+	return ""
+}
+
+// errMoving means that stamps were written all the while, so that no listing could be judged.
+var errMoving = errors.New("the stamps kept changing while they were listed")
+
+// Check fails unless the store is up, and nothing shows that it is not the shard's own. A Trouble is also logged, for status.
+func (s *Stamper) Check(ctx context.Context) error {
+	var v view
+	if err := s.shard.Inspect(ctx, v.take); err != nil {
+		return err
+	}
+	_, _, err := s.look(ctx, v)
+	return err
+}
+
+// look lists the stamps, and returns them with a view that they agree with.
+//
+// A listing that agrees with an old view is right, since the stamps that followed that view would be in it. One that
+// disagrees counts only if the log said the same before and after it.
+func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
+	const maxLooks = 5
+	for range maxLooks {
+		found, err := s.list(ctx, v)
+		trouble := v.judge(found)
+		if err != nil || trouble == "" {
+			return v, found, err
+		}
+		before := v
+		if err := s.shard.Read(ctx, v.take); err != nil {
+			return v, nil, err
+		}
+		// Both are replaced whenever they change.
+		if v.stamps != before.stamps || v.settings != before.settings || v.incarnation != before.incarnation {
+			continue
+		}
+		if string(trouble) != v.stamps.GetTrouble() {
+			s.log.Error("deleting nothing from the store", "cause", trouble)
+			err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: v.stamps.GetWritten(), Trouble: string(trouble)})
+		}
+		return v, nil, errors.Join(trouble, err)
+	}
+	return v, nil, errMoving
+}
+
+func (s *Stamper) due(v view) bool {
+	switch {
+	case v.settings.GetStore().GetEndpoint() == "":
+		return false
+	case v.lostHistory, v.stamps.GetTrouble() != "" && !v.current:
+		return true
+	case v.coldStart:
+		return false
+	case !v.hasTables && s.id != catalog.BackupShard && v.stamps.GetTrouble() == "":
+		// The shard has nothing to lose.
+		return false
+	}
+	return !v.current || v.stamps.GetNamed() != nil || v.stamps.GetTrouble() != "" ||
+		v.stamps.GetWrittenAfterBackup() < v.newestBackup || s.env.Now().Sub(s.stampedAt).Abs() >= stampEvery
+}
+
+func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
+	var v view
+	if err := s.shard.Inspect(ctx, v.take); err != nil || !s.due(v) {
+		return idleRest, err
+	}
+	v, found, err := s.look(ctx, v)
+	if err != nil {
+		return 0, err
+	}
+	if !v.current {
+		err = s.start(ctx, v, found)
+	} else if v.stamps.GetNamed() == nil {
+		next := &wire.Stamp{Counter: v.stamps.GetWritten().GetCounter() + 1, Random: s.env.Uint64()}
+		err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_NAME, Stamp: next})
+	}
+	// Another leader's step may have come first, so the log says which stamp to write.
+	if err == nil {
+		err = s.shard.Read(ctx, v.take)
+	}
+	if err != nil || !v.current || v.stamps.GetNamed() == nil {
+		return idleRest, err
+	}
+	return idleRest, s.write(ctx, v)
+}
+
+// start begins a series of stamps: the shard's first, or one after a loss of history or an operator's decision.
+func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
+	last := max(v.stamps.GetWritten().GetCounter(), v.stamps.GetNamed().GetCounter())
+	if len(found) > 0 {
+		last = max(last, found[len(found)-1].counter)
+	}
+	step := &wire.StampStep{
+		Kind: wire.StampStep_KIND_START, Stamp: &wire.Stamp{Counter: last + seriesGap, Random: s.env.Uint64()},
+		Incarnation: v.incarnation, StoreAccepted: v.settings.GetStoreAccepted(),
+	}
+	if err := s.reconcile(ctx, v, step); err != nil {
+		return err
+	}
+	return s.shard.Stamp(ctx, step)
+}
+
+// write puts the named stamp in the store, logs that, and removes the older ones.
+func (s *Stamper) write(ctx context.Context, v view) error {
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	named := v.stamps.GetNamed()
+	if err := putEmpty(ctx, store, s.folder(v)+stampOf(named).String()); err != nil {
+		return err
+	}
+	// If another store had taken this one's address just before the write, it would from now on pass for the right one.
+	_, found, err := s.look(ctx, v)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(found, stampOf(named)) {
+		return errors.New("the store does not list the stamp that was just written to it")
+	}
+	if err := s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_WRITTEN, Stamp: named}); err != nil {
+		return err
+	}
+	if s.stampedAt = s.env.Now(); v.stamps.GetTrouble() != "" {
+		s.log.Info("the store is this cluster's own again, and deleting goes on")
+	}
+	var older []string
+	for _, old := range found {
+		if old.counter < named.Counter {
+			older = append(older, s.folder(v)+old.String())
+		}
+	}
+	if len(older) > 0 {
+		// Any that are left are found again next time.
+		store.Delete(ctx, older)
+	}
+	return nil
+}
+
+func putEmpty(ctx context.Context, store Store, path string) error {
+	return store.Put(ctx, path, strings.NewReader(""), 0)
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A shard logs the name of each stamp before it writes it to the store, and then logs that it is written.
+// Package stamp explains what that proves. Every step here is safe against any delay or repetition.
+
+// Stamps returns what the shard knows of its stamps, which may be nil. It never changes.
+func (c *Catalog) Stamps() *wire.Stamps { return c.stamps }
+
+// Incarnations returns every incarnation that the shard has had, in this cluster and in those that it was
+// restored from, oldest first. It must not be changed.
+func (c *Catalog) Incarnations() []uint32 { return c.incarnations }
+
+// EverStamped reports whether the shard has named a stamp, in this cluster.
+func (c *Catalog) EverStamped() bool {
+	return c.stamps.GetWritten() != nil || c.stamps.GetNamed() != nil
+}
+
+// StampsAreCurrent reports whether the series of stamps started after the last loss of history, and after an
+// operator last accepted the store.
+func (c *Catalog) StampsAreCurrent() bool {
+	return c.EverStamped() && c.stamps.Incarnation == c.Incarnation() && c.stamps.StoreAccepted == c.settings.GetStoreAccepted()
+}
+
+// LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.
+func (c *Catalog) LostHistory() bool {
+	return c.settings.GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())
+}
+
+// TiedToStore reports whether the shard has a stamp by which to know its store. Until then nothing may be deleted.
+func (c *Catalog) TiedToStore() bool { return c.StampsAreCurrent() && c.stamps.Written != nil }
+
+// NewestBackup returns the number of the newest complete backup that the shard knows of, or 0.
+func (c *Catalog) NewestBackup() (number uint64) {
+	for _, h := range c.backups.Holds {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+			number = h.Number
+		}
+	}
+	return number
+}
+
+func checkStampStep(step *wire.StampStep) error {
+	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
+		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
+	}
+	if step.GetStamp() == nil && step.GetKind() != wire.StampStep_KIND_TROUBLE {
+		return errors.New("the step names no stamp")
+	}
+	return checkText("the trouble", step.GetTrouble(), maxReasonBytes)
+}
+
+func (c *Catalog) stampStep(step *wire.StampStep) *wire.Outcome {
+	next := clone(c.stamps)
+	switch step.GetKind() {
+	case wire.StampStep_KIND_START:
+		if c.StampsAreCurrent() || step.Incarnation != c.Incarnation() || step.StoreAccepted != c.settings.GetStoreAccepted() {
+			return &wire.Outcome{}
+		}
+		c.recall(step)
+		next = &wire.Stamps{Incarnation: step.Incarnation, StoreAccepted: step.StoreAccepted, Named: step.Stamp, NamedAfterBackup: c.NewestBackup()}
+	case wire.StampStep_KIND_NAME:
+		if !c.TiedToStore() || next.Named != nil || step.Stamp.Counter != next.Written.Counter+1 {
+			return &wire.Outcome{}
+		}
+		next.Named, next.NamedAfterBackup = step.Stamp, c.NewestBackup()
+	case wire.StampStep_KIND_WRITTEN:
+		if !proto.Equal(step.Stamp, next.Named) {
+			return &wire.Outcome{}
+		}
+		next.Written, next.WrittenAfterBackup, next.Named, next.Trouble = next.Named, next.NamedAfterBackup, nil, ""
+	case wire.StampStep_KIND_TROUBLE:
+		if step.Stamp.GetCounter() != next.Written.GetCounter() {
+			return &wire.Outcome{}
+		}
+		next.Trouble = step.Trouble
+	case wire.StampStep_KIND_UNSPECIFIED:
+	}
+	c.stamps = next
+	return &wire.Outcome{}
+}
+
+// recall marks again the exports and revocations that a loss of history has undone.
+func (c *Catalog) recall(step *wire.StampStep) {
+	for _, id := range step.Exported {
+		if t := c.tables[id]; t != nil && !t.exported {
+			c.touch(t)
+			t.deletingPaused, t.exported = true, true
+			t.revision++
+			c.closeIngests(t)
+		}
+	}
+	for _, name := range step.Revoked {
+		c.revokeCredential(name)
+	}
+}
+
+// Exported reports whether a manifest names the table's files.
+func (t *tableState) Exported() bool { return t.exported }
+
+// Image returns the table as the sweep sees it. It is nil for one that has no orphans.
+func (s *Sweep) Image(table uint64) *Image { return s.images[table] }
+
+// LiveFiles yields every file of the table.
+func (im *Image) LiveFiles(yield func(*tampv1.File) bool) {
+	im.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		for _, f := range run.GetFiles() {
+			if !yield(f) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// LastCounter returns the counter of the last token that was issued.
+func (c *Catalog) LastCounter() uint64 { return c.lastCounter }

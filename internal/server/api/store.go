@@ -1,0 +1,216 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A call waits this long for the store before it tells its client to try another node.
+const storeTimeout = 10 * time.Second
+
+// OpenStore returns this node's one client of the store.
+func (s *Service) OpenStore(config *tampv1.Store) (*s3store.Store, error) {
+	return s.store.Open(config)
+}
+
+// CloseStore ends that client's idle connections.
+func (s *Service) CloseStore() { s.store.Close() }
+
+// LogStamp logs a step of a shard's stamps. No client can make this call.
+func (s *Service) LogStamp(ctx context.Context, shard uint32, step *wire.StampStep) error {
+	call, _, err := s.route(&wire.Command{Op: &wire.Command_Stamp{Stamp: step}})
+	if err == nil {
+		_, err = s.perform(ctx, door.Call{Shard: shard, Command: call.Command})
+	}
+	return err
+}
+
+// currentSettings needs a quorum of shard 0 only if this node holds no replica that could say.
+func (s *Service) currentSettings(ctx context.Context) (*tampv1.Settings, error) {
+	if settings := s.node.Status().GetSettings(); settings != nil {
+		return settings, nil
+	}
+	return s.Configure(ctx, &tampv1.ConfigureRequest{})
+}
+
+// record puts in the store what a call has just changed, so that no override can undo the change. The call fails
+// without it, and is safe to repeat.
+func (s *Service) record(ctx context.Context, what string, note func(context.Context, stamp.Records) error) error {
+	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() == "" {
+		return nil
+	}
+	// The context of callers who revoke their own credential ends early.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
+	defer cancel()
+	settings, err := s.currentSettings(ctx)
+	if err != nil {
+		return err
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err == nil {
+		err = note(ctx, stamp.Records{Store: store, Root: settings.GetRoot(), Cluster: s.node.Genesis().GetClusterId()})
+	}
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "%s holds, but an override could undo it until the store has a record; repeat it until it succeeds: %v", what, err)
+	}
+	return nil
+}
+
+func (s *Service) recordExport(ctx context.Context, table *tampv1.Table) error {
+	return s.record(ctx, "the change of the export's mark", func(ctx context.Context, r stamp.Records) error { return r.NoteExport(ctx, table) })
+}
+
+func (s *Service) recordRevocation(ctx context.Context, revoked *tampv1.Credential) error {
+	return s.record(ctx, "the revocation", func(ctx context.Context, r stamp.Records) error { return r.NoteRevocation(ctx, revoked) })
+}
+
+// storeTime returns the time by the store's clock, or by this node's in a cluster that has no store.
+func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
+	settings, err := s.currentSettings(ctx)
+	if err != nil || settings.GetStore().GetEndpoint() == "" {
+		return time.Now(), err
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err != nil {
+		return time.Time{}, err
+	}
+	now, err := backup.NewVault(store, settings).Now(ctx)
+	if err != nil && ctx.Err() == nil {
+		return now, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: "+err.Error())
+	}
+	return now, statusOfFault(err)
+}
+
+// vetStore looks in a store that the cluster is asked to move to, and marks the change as one after which
+// the shards take the store for their own.
+func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) error {
+	endpoint := req.GetSettings().GetStore().GetEndpoint()
+	if req.Settings != nil {
+		req.Settings.StoreAccepted = 0
+	}
+	if endpoint == "" && !req.AcceptStore {
+		return nil
+	}
+	seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
+	if err != nil {
+		return err
+	}
+	if req.Settings == nil {
+		req.Settings = &tampv1.Settings{}
+	}
+	if req.Settings.Revision == 0 {
+		req.Settings.Revision = seen.Revision
+	}
+	moves := endpoint != "" && endpoint != seen.GetStore().GetEndpoint() && seen.GetStore().GetEndpoint() != ""
+	if moves && !req.AcceptStore {
+		moved := proto.CloneOf(seen)
+		proto.Merge(moved.Store, req.Settings.Store)
+		lacks, err := s.findLack(ctx, moved)
+		if err != nil {
+			return err
+		}
+		if lacks != "" {
+			return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, lacks)
+		}
+	}
+	if moves || req.AcceptStore {
+		req.Settings.StoreAccepted = req.Settings.Revision + 1
+	}
+	return nil
+}
+
+// findLack says why a store will not do, or returns "". The cluster takes what its store lacks for lost: it would
+// quarantine the tables' runs, and let go of the backups' files, which moving back would not undo.
+func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings) (string, error) {
+	endpoint := moved.Store.Endpoint
+	store, err := s3store.Open(moved.Store)
+	if err != nil {
+		return err.Error(), nil //nolint:nilerr // It is the caller's mistake.
+	}
+	defer store.Close()
+	stored, err := backup.NewVault(store, moved).List(ctx)
+	if err != nil {
+		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
+	}
+	for shard := range s.node.Genesis().GetShards() {
+		sizes, err := s.liveFiles(ctx, shard)
+		if err != nil {
+			return "", err
+		}
+		missing, err := collector.Missing(ctx, chores.Machine{}, store, sizes)
+		if err != nil {
+			return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
+		}
+		if len(missing) > 0 {
+			return fmt.Sprintf("%s lacks files of the tables, such as %s", endpoint, missing[0]), nil
+		}
+	}
+	overview, err := s.Overview(ctx, &tampv1.OverviewRequest{})
+	if err != nil {
+		return "", err
+	}
+	for _, shard := range overview.GetShards() {
+		newest := backup.ID{Number: shard.BackupUnixMs}
+		if newest.Number != 0 && !slices.ContainsFunc(stored, func(in backup.Info) bool { return in.ID.Number == newest.Number && in.Complete() }) {
+			return fmt.Sprintf("%s lacks the newest backup, of %s", endpoint, newest.Time().Format(time.RFC3339)), nil
+		}
+	}
+	return "", nil
+}
+
+// liveFiles returns the size of every live file in a shard, by path.
+func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint64, error) {
+	sizes := map[string]uint64{}
+	addListed := func(part *tampv1.Listing) error {
+		for _, run := range part.GetRuns() {
+			for _, f := range run.GetFiles() {
+				sizes[f.GetPath()] = f.GetBytes()
+			}
+		}
+		return nil
+	}
+	err := read[tampv1.ListTablesResponse]{
+		method: tampv1.Tamp_ListTables_FullMethodName, request: &tampv1.ListTablesRequest{},
+		local: func(uint32) error {
+			var images []*catalog.Image
+			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+				for t := range c.TablesAfter(0) {
+					images = append(images, t.Image())
+				}
+			})
+			for _, image := range images {
+				for f := range image.LiveFiles {
+					sizes[f.GetPath()] = f.GetBytes()
+				}
+			}
+			return statusOfFault(err)
+		},
+		send: func(part *tampv1.ListTablesResponse) error {
+			for _, table := range part.GetTables() {
+				name := table.GetSpec().GetName()
+				listing := read[tampv1.Listing]{method: tampv1.Tamp_ListFiles_FullMethodName, request: &tampv1.ListFilesRequest{Table: name}, send: addListed}
+				if err := listing.ofTable(ctx, s, name); err != nil && status.Code(err) != codes.NotFound {
+					return err
+				}
+			}
+			return nil
+		},
+	}.ofShard(ctx, s, s.node.Genesis(), shard)
+	return sizes, err
+}
