@@ -88,6 +88,7 @@ type Checker struct {
 	faults      []fault
 	idle        []idlePoll
 	imports     []*lease
+	blocks      []*lease
 	failures    []failure
 	// overridden is when an override was first asked for.
 	overridden time.Duration
@@ -120,6 +121,7 @@ func (c *Checker) Finish() *Report {
 		c.violate(1, "history", nil, "the history lacks the cluster's settings; record them, with defaults filled in")
 		return &c.report
 	}
+	c.resolveBlocks()
 	for _, l := range c.leaseOrder {
 		if !l.replacement {
 			c.resolve(l)
@@ -127,7 +129,7 @@ func (c *Checker) Finish() *Report {
 	}
 	for _, l := range c.leaseOrder {
 		if l.replacement {
-			l.becomeAttempt()
+			c.becomeAttempt(l)
 			c.resolve(l)
 		}
 	}

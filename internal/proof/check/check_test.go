@@ -99,6 +99,46 @@ func TestEachRuleFires(t *testing.T) {
 			s.read(&Read{Runs: []*tampv1.Run{s.put(out, "a=1")}, Scanned: true})
 		}},
 		{3, "object changed", func(s *script) { s.put(s.put(s.ingest(), "a=1"), "a=2") }},
+		{3, "run overlaps itself", func(s *script) { // A move over an overlap.
+			a, b := s.ingestKeys("a=1"), s.ingestKeys("a=2")
+			s.list(at(1, a.Files[0], b.Files[0]))
+		}},
+		{3, "file listed twice", func(s *script) { a := s.ingest(); s.list(a, at(2, a.Files...)) }},
+		{3, "run moved", func(s *script) { a := s.ingest(); s.list(a); s.version++; s.list(at(2, a.Files...)); s.list(a) }},
+		{3, "wrong rows", func(s *script) { // A run joins one below a run that it overlaps.
+			a, b, c := s.ingestKeys("a=1"), s.ingestKeys("b=1"), s.ingestKeys("b=2")
+			s.scan(at(1, a.Files[0], c.Files[0]), b)
+		}},
+		{3, "inputs not adjacent", func(s *script) { // A file is left out of its island.
+			a, b, c := s.ingestKeys("a=1", "b=1"), s.ingestKeys("a=2"), s.ingestKeys("a=3")
+			s.list(a, b, c)
+			l := s.part(false, at(1, a.Files[0]), c)
+			s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: []*tampv1.Run{s.filesOf(l, "a=3")}, Drops: &tampv1.Drops{Overwritten: 1}}), committed)
+		}},
+		{3, "tombstones dropped early", func(s *script) {
+			a, b := s.ingestKeys("a=1"), s.ingestKeys("a=", "b=1")
+			s.list(a, b)
+			l := s.part(true, at(2, b.Files[0]))
+			s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Drops: &tampv1.Drops{Tombstones: 1}}), committed)
+		}},
+		{4, "token reused", func(s *script) { s.list(); s.block(); s.counter--; s.begin() }},
+		{7, "lease ended early", func(s *script) { s.begin(); l := s.block(); s.renew(l, late) }},
+		{11, "open output deleted", func(s *script) { s.begin(); l := s.block(); s.now += 3 * leaseTime; s.remove(l.GetPrefix() + "a") }},
+		{11, "garbage left", func(s *script) {
+			s.begin()
+			s.record(true, &Event_Inventory{&Inventory{Paths: []string{s.block().GetPrefix() + "a"}}})
+		}},
+		{13, "held up by another table", func(s *script) {
+			failing := s.poll(s.ingest())
+			s.id, s.spec = 2, &tampv1.TableSpec{Name: "u", Format: "f", Policy: &tampv1.Policy{FanIn: 2}}
+			release := &tampv1.ReleaseRequest{Token: failing.GetToken(), Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED}
+			s.answer(&tampv1.Call{Request: &tampv1.Call_Release{Release: release}}, late)
+			a, b := s.ingest(), s.ingest()
+			s.now -= time.Millisecond
+			s.idle(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
+		{15, "value changed", func(s *script) { s.scan(s.put(s.merge(s.put(s.ingest(), "a=1")), "a=2")) }},
 		{4, "token reused", func(s *script) { s.begin(); s.counter--; s.begin() }},
 		{4, "input granted twice", func(s *script) { l := s.poll(s.ingest()); s.retry(l); s.renew(l, renewed) }},
 		{4, "input granted twice", func(s *script) { a := s.ingest(); s.merge(a); s.now += time.Hour; s.poll(a) }},
@@ -217,6 +257,23 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.now += deleteDelay
 			s.remove(pathOf(a))
 			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(older), pathOf(newer), "another/object"}}})
+		},
+		"parts share runs, and what overlaps nothing is moved": func(s *script) {
+			a, b, c := s.ingestKeys("a=1", "b=1"), s.ingestKeys("b=2", "c=1"), s.ingestKeys("c=", "d=1")
+			first, second := s.part(true, at(1, a.Files[1]), at(2, b.Files[0])), s.part(true, at(2, b.Files[1]), at(3, c.Files[0]))
+			s.answer(commitCall(&tampv1.CommitRequest{Token: second.GetToken(), Drops: &tampv1.Drops{Overwritten: 1, Tombstones: 1}}), committed)
+			s.scan(a, at(2, b.Files[0]), at(3, c.Files[1]))
+			out := s.filesOf(first, "b=2")
+			s.answer(commitCall(&tampv1.CommitRequest{Token: first.GetToken(), Runs: []*tampv1.Run{out}, Drops: &tampv1.Drops{Overwritten: 1}}), committed)
+			s.scan(at(1, a.Files[0], out.Files[0], c.Files[1]))
+		},
+		"a token lasts as long as its block": func(s *script) {
+			s.begin()
+			l := s.block()
+			s.now += 3 * leaseTime
+			a := s.file(l, 1)
+			s.commit(l, committed, a)
+			s.list(a)
 		},
 		"an unanswered ingest commits late": func(s *script) {
 			l := s.begin()

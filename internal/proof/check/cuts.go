@@ -174,16 +174,18 @@ func (c *Checker) addReplacement(at stamp, l *lease, path string) {
 
 // becomeAttempt has a replacement judged as the one attempt at a job of its own. Its input is the file that it names,
 // or that file's run if it brings the rows of them all.
-func (l *lease) becomeAttempt() {
+func (c *Checker) becomeAttempt(l *lease) {
 	old := l.replaces.file
 	if old == nil || l.kind != ingest {
 		return
 	}
 	inputs := &run{files: []*file{old}}
-	if whole := old.maker.result.runs[old.runIndex]; slices.ContainsFunc(l.uses, func(u use) bool {
-		return u.result != nil && totalOf(u.result.files).rows == totalOf(whole.files).rows
-	}) {
-		inputs = whole
+	for _, whole := range c.runs {
+		if slices.Contains(whole.files, old) && slices.ContainsFunc(l.uses, func(u use) bool {
+			return u.result != nil && totalOf(u.result.files).digest == totalOf(whole.files).digest
+		}) {
+			inputs = whole
+		}
 	}
 	l.kind, l.job = attempt, 1<<63|l.token.counter
 	l.take(shownRun{inputs, old.cellOrDeclared(), old.highest})

@@ -26,6 +26,7 @@ const (
 	attempt
 	ingest
 	pin
+	block
 )
 
 type token struct {
@@ -56,6 +57,9 @@ type lease struct {
 	inputRuns []shownRun
 	inputs    []*file
 	uses      []use
+	// A block has so many tokens. One of those names its table in each call.
+	tokens, declaredTable uint64
+	block                 *lease
 	// A replacement is an ingest in the place of a quarantined object.
 	replacement bool
 	replaces    *object
@@ -101,6 +105,7 @@ func (c *Checker) lease(t *tampv1.Token) *lease {
 		c.leases[key] = l
 		c.leaseOrder = append(c.leaseOrder, l)
 	}
+	l.declaredTable = cmp.Or(l.declaredTable, t.GetTableId())
 	return l
 }
 
@@ -108,7 +113,7 @@ func (l *lease) add(u use) { l.uses = append(l.uses, u) }
 
 // resolve works out how long a lease was surely open, and what it may have committed.
 func (c *Checker) resolve(l *lease) {
-	if l.kind == unissued {
+	if l.kind == unissued || l.kind == block {
 		return
 	}
 	slices.SortStableFunc(l.uses, func(a, b use) int { return cmp.Compare(a.sent, b.sent) })
@@ -174,9 +179,9 @@ func (c *Checker) resolveLife(l *lease) {
 	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
 		l.givenUp = min(l.givenUp, cancelled)
 	}
-	l.expiry = deadline{l.lastOpen.sent, l.duration}
-	if c.earliest(limit) < c.earliest(l.expiry) {
-		l.expiry = limit
+	l.expiry = c.sooner(deadline{l.lastOpen.sent, l.duration}, limit)
+	if l.block != nil {
+		c.resolveBlockToken(l)
 	}
 }
 

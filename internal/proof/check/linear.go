@@ -134,7 +134,9 @@ func (c *Checker) checkExistence() {
 			}
 		}
 		for _, l := range t.leases {
-			if t.dropped.received < l.lastOpen.sent || l.certain && t.dropped.received < l.result.first.sent {
+			// A block is granted for no table.
+			foundOpen := l.block == nil || l.lastOpen != l.granted
+			if foundOpen && t.dropped.received < l.lastOpen.sent || l.certain && t.dropped.received < l.result.first.sent {
 				c.violate(2, "dropped table found", by(t.dropped, l.granted), "%v was open after the drop of %v", l.token, t)
 			}
 		}

@@ -20,17 +20,20 @@ type name struct {
 }
 
 type table struct {
-	id   uint64
-	name *name
-	spec *tampv1.TableSpec
+	id    uint64
+	shard uint32
+	name  *name
+	spec  *tampv1.TableSpec
 	// seen is the first answer that showed the table.
 	seen stamp
 	// dropSent is when a drop was first asked for, and dropped when one was first acknowledged.
 	dropSent time.Duration
 	dropped  stamp
-	leases   []*lease
-	reads    []*read
-	cuts     []*cut
+	// These are when a change of its format options or its export was first asked for, and the time of its import.
+	respecified, importBegan, importEnded time.Duration
+	leases                                []*lease
+	reads                                 []*read
+	cuts                                  []*cut
 	// sequences holds the ingests that may have committed each step of a producer.
 	sequences map[step][]*lease
 	// jobs holds the attempts that may have committed each job.
@@ -104,6 +107,8 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 	switch request := call.GetRequest().(type) {
 	case *tampv1.Call_BeginIngest:
 		c.addGrant(at, ingest, request.BeginIngest.GetTable(), answer)
+	case *tampv1.Call_TakeBlock:
+		c.addGrant(at, block, "", answer)
 	case *tampv1.Call_Pin:
 		c.addGrant(at, pin, request.Pin.GetTable(), answer)
 	case *tampv1.Call_Poll:
@@ -140,6 +145,10 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	}
 	c.verified("grants")
 	l.kind, l.granted, l.prefix, l.duration = kind, at, granted.GetPrefix(), millis(granted.GetDurationMs())
+	if kind == block {
+		c.addBlock(l, granted)
+		return
+	}
 	l.name = c.name(tableName)
 	if kind == pin {
 		l.name.pins = append(l.name.pins, l)
@@ -151,7 +160,7 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	}
 	c.byPrefix[l.prefix] = l
 	l.table = c.seeTable(at, id, granted.GetTable())
-	l.table.leases = append(l.table.leases, l)
+	l.table.leases, l.table.shard = append(l.table.leases, l), l.token.shard
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
 	l.table.granted[l.job] = true
@@ -189,6 +198,7 @@ func (c *Checker) addRead(at stamp, e *Read) {
 }
 
 func (c *Checker) addAdmin(at stamp, e *Admin) {
+	c.noteClosings(at, e)
 	if table := cmp.Or(e.GetAlter().GetTable(), e.GetImport().GetTable(), e.GetCancel().GetTable(), e.GetSubmit().GetTable()); table != "" {
 		op := operation{stamp: at}
 		if removal := e.GetAlter().GetRemove(); removal != nil {
@@ -237,7 +247,7 @@ func (c *Checker) table(id uint64) *table {
 	t := c.tables[id]
 	if t == nil {
 		t = &table{
-			id: id, dropSent: never, seen: stamp{received: never}, dropped: stamp{received: never},
+			id: id, dropSent: never, respecified: never, importBegan: never, importEnded: never, seen: stamp{received: never}, dropped: stamp{received: never},
 			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{}, attempts: map[*cellKey][]*lease{}, cells: map[*cellKey]*cell{}, granted: map[uint64]bool{},
 		}
 		c.tables[id] = t

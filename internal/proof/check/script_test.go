@@ -33,7 +33,7 @@ func newScript(add func(*Event)) *script {
 	s := &script{add: add, callTime: time.Millisecond, id: 1}
 	s.spec = &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{FanIn: 2}}
 	s.record(true, &Event_Settings{&tampv1.Settings{
-		DeleteDelayMs: uint64(deleteDelay.Milliseconds()), VerdictMemoryMs: 600_000, NoProgressMs: 600_000, MaxPinMs: 3_600_000,
+		DeleteDelayMs: uint64(deleteDelay.Milliseconds()), VerdictMemoryMs: 600_000, NoProgressMs: 600_000, MaxPinMs: 3_600_000, Root: "tamp",
 	}})
 	return s
 }
@@ -67,6 +67,47 @@ func (s *script) begin() *tampv1.Lease {
 func (s *script) pin() *tampv1.Lease {
 	return s.grant(&tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: s.spec.GetName()}}}, nil)
 }
+
+// block returns the first token of a new block of two, for a table that an earlier lease has shown.
+func (s *script) block() *tampv1.Lease {
+	s.counter++
+	own := &tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: s.counter}, DurationMs: uint64(leaseTime.Milliseconds()), BlockTokens: 2}
+	s.exchange(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 2}}}, &tampv1.Answer{Lease: own})
+	first := s.counter + 1
+	s.counter += 2
+	return &tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: first, TableId: s.id}, Prefix: fmt.Sprintf("tamp/00000001/%d/%d-", s.id, first)}
+}
+
+// part grants a part of a merge.
+func (s *script) part(mayDropTombstones bool, inputs ...*tampv1.Run) *tampv1.Lease {
+	return s.grant(pollCall(), &tampv1.Job{Id: s.counter + 1, Attempt: 1, Merge: 1, MayDropTombstones: mayDropTombstones, Inputs: inputs})
+}
+
+// ingestKeys ingests a run with a file of one row for each key. The rows are as for put.
+func (s *script) ingestKeys(rows ...string) *tampv1.Run {
+	l := s.begin()
+	r := s.filesOf(l, rows...)
+	s.commit(l, committed, r)
+	return r
+}
+
+func (s *script) filesOf(l *tampv1.Lease, rows ...string) *tampv1.Run {
+	r := s.file(l, 1)
+	r.Files = nil
+	for i, text := range rows {
+		f := &tampv1.File{Path: fmt.Sprint(l.GetPrefix(), i), Bytes: 100, Rows: 1, MinKey: []byte(text[:1]), MaxKey: []byte(text[:1])}
+		r.Files = append(r.Files, f)
+		s.put(&tampv1.Run{Files: []*tampv1.File{f}}, text)
+	}
+	return r
+}
+
+// at returns some files as a run at a position.
+func at(position uint64, files ...*tampv1.File) *tampv1.Run {
+	return &tampv1.Run{Position: position, Files: files}
+}
+
+func (s *script) scan(runs ...*tampv1.Run) { s.read(&Read{Runs: runs, Scanned: true}) }
 
 func pollCall() *tampv1.Call {
 	return &tampv1.Call{Request: &tampv1.Call_Poll{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}}

@@ -99,7 +99,11 @@ func IsOwnRecord(root, path string) bool {
 // issuer returns the lease under whose prefix a path lies, or nil.
 func (c *Checker) issuer(path string) *lease {
 	folder := strings.LastIndexByte(path, '/') + 1
-	return c.byPrefix[path[:folder+strings.IndexByte(path[folder:], '-')+1]]
+	prefix := path[:folder+strings.IndexByte(path[folder:], '-')+1]
+	if l := c.byPrefix[prefix]; l != nil {
+		return l
+	}
+	return c.unheardIssuer(prefix)
 }
 
 func (c *Checker) checkStore() {

@@ -14,6 +14,8 @@ type holder struct {
 	// A silent holder does not renew, and a stuck one reports no progress.
 	silent, stuck bool
 	progress      uint64
+	// verdict is the answer to its sound result.
+	verdict *tampv1.Verdict
 	// done runs once, when the lease has ended.
 	done func()
 }
@@ -89,20 +91,21 @@ func (h *holder) work(then func()) {
 	})
 }
 
-func (c *client) send(request *tampv1.CommitRequest, done func(tampv1.VerdictKind)) {
-	c.call(&tampv1.Call{Request: &tampv1.Call_Commit{Commit: request}}, func(a *tampv1.Answer) { done(a.GetVerdict().GetKind()) })
+func (c *client) send(request *tampv1.CommitRequest, done func(*tampv1.Verdict)) {
+	c.call(&tampv1.Call{Request: &tampv1.Call_Commit{Commit: request}}, func(a *tampv1.Answer) { done(a.GetVerdict()) })
 }
 
 // commit sends a sound result, at times among bad ones and repeats.
 func (h *holder) commit(request *tampv1.CommitRequest, done func(tampv1.VerdictKind)) {
 	request.Token = h.lease.GetToken()
-	ignore := func(tampv1.VerdictKind) {}
+	ignore := func(*tampv1.Verdict) {}
 	if h.misbehaves() {
 		h.send(h.spoil(request), ignore)
 	}
-	h.send(request, func(kind tampv1.VerdictKind) {
-		done(kind)
-		if kind == tampv1.VerdictKind_VERDICT_KIND_INVALID {
+	h.send(request, func(verdict *tampv1.Verdict) {
+		h.verdict = verdict
+		done(verdict.GetKind())
+		if verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
 			h.release(tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
 		} else {
 			h.end()

@@ -19,9 +19,14 @@ type writer struct {
 	*client
 	// sequences holds, by table, the last sequence that the writer knows to be committed.
 	sequences map[string]uint64
+	// known holds, by table, an earlier ingest's lease, and blocks the tokens at hand for each shard.
+	known  map[string]*tampv1.Lease
+	blocks map[uint32]*block
 }
 
-func startWriter(c *client) { (&writer{c, map[string]uint64{}}).rest() }
+func startWriter(c *client) {
+	(&writer{c, map[string]uint64{}, map[string]*tampv1.Lease{}, map[uint32]*block{}}).rest()
+}
 
 func (w *writer) rest() {
 	w.after(w.between(0, w.plan.ingestGap), func() {
@@ -45,12 +50,18 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 		})
 		return
 	}
-	w.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: name}}}, func(a *tampv1.Answer) {
-		if a.GetLease() == nil {
+	w.begin(name, func(lease *tampv1.Lease) {
+		if lease == nil {
 			w.rest()
 			return
 		}
-		h := w.hold(a.GetLease(), w.rest)
+		var h *holder
+		h = w.hold(lease, func() {
+			if !isCommitted(h.verdict.GetKind()) || h.verdict.GetAskAgain() {
+				delete(w.known, name)
+			}
+			w.rest()
+		})
 		request := &tampv1.CommitRequest{}
 		if producer != "" {
 			request.Producer, request.Sequence = producer, sequence+1

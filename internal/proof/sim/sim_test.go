@@ -48,6 +48,7 @@ func TestSeeds(t *testing.T) {
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
 		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup step: KIND_FAIL", "backup exported",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
+		"checked: tokens from blocks", "block released",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
 	for _, kind := range faultKinds() {

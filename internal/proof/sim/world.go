@@ -241,6 +241,8 @@ type plan struct {
 	keyShape  keyShape
 	// In a cutting run, some workers honour cut keys.
 	cutting bool
+	// In a run with blocks, writers take tokens ahead of time.
+	blocks bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
 	calmFor time.Duration
 
@@ -280,6 +282,7 @@ func (w *world) drawPlan() *plan {
 	}
 	inParts := w.oneIn(3) && p.writers < 8
 	p.keyShape, p.cutting, p.calmFor = crowdedKeys, !w.oneIn(5), w.between(0, 8*time.Second)
+	p.blocks = w.oneIn(2)
 	if inParts {
 		p.keyShape = w.drawKeyShape()
 	}
