@@ -1,5 +1,7 @@
 # Restoring beside the old cluster
 
+**Still stands, with additions.** A restored cluster also holds the garbage that it inherits, and backups are dated by the store's clock: see [stamps](stamps.md).
+
 A restored cluster shares its files with the old one, which may be dead, cut off, or in good health while someone runs a drill. Both have collectors.
 
 ## Who may delete what
