@@ -3,6 +3,8 @@ package stamp
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,13 @@ import (
 // The call that exports or revokes writes the object before it answers. A shard reads them only after it has lost history.
 
 const parallelRecords = 16
+
+// IsRecord reports whether a path is in one of this package's folders under a root.
+func IsRecord(root, path string) bool {
+	rest, underRoot := strings.CutPrefix(path, root+"/")
+	folder, _, _ := strings.Cut(rest, "/")
+	return underRoot && slices.Contains([]string{"stamps", "exports", "revocations", "lineages"}, folder)
+}
 
 // Records are one cluster's exports and revocations in a store.
 type Records struct {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -190,17 +191,14 @@ func folderOf(p string) string {
 }
 
 func (v *verifier) restOfRoot(ctx context.Context) error {
-	// These hold the coordinators' own records.
-	for _, folder := range []string{"backups", "stamps", "exports", "revocations", "lineages"} {
-		v.searched[v.Root+"/"+folder+"/"] = true
-	}
+	v.searched[v.Root+"/backups/"] = true
 	return v.search(ctx, "", v.Root+"/", func(e s3store.Entry) (known bool, skipTo string) {
 		for folder := folderOf(e.Path); folder != ""; folder = folderOf(folder[:len(folder)-1]) {
 			if v.searched[folder] {
 				return true, folder + "\U0010ffff"
 			}
 		}
-		return false, ""
+		return stamp.IsRecord(v.Root, e.Path), ""
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
+	stamps "github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -314,6 +315,9 @@ func (f *backfill) checkStore(ctx context.Context) error {
 	var stray []string
 	for folder := range folders {
 		err := f.store.Walk(ctx, folder, func(object s3store.Entry) {
+			if stamps.IsRecord(f.cluster.settings.GetRoot(), object.Path) {
+				return
+			}
 			if size, ok := live[object.Path]; !ok {
 				stray = append(stray, object.Path)
 			} else if size == uint64(object.Bytes) {
