@@ -141,15 +141,19 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 }
 
 func describeBacklog(t *tampv1.ShardStatus) string {
-	text := plural(t.BacklogRuns, "run")
+	text, resting := plural(t.BacklogRuns, "run"), min(t.RestingBacklogRuns, t.BacklogRuns)
+	merging := t.BacklogRuns - resting
+	if resting > 0 {
+		text += fmt.Sprintf(" (%s paused or resting)", count(resting))
+	}
 	switch drain := t.DrainPerSecond; {
-	case t.BacklogRuns == 0:
+	case drain < 0 && t.BacklogRuns > 0:
+		return fmt.Sprintf("%s, growing by %s a second", text, rate(-drain))
+	case merging == 0:
 		return text
 	case drain > 0:
-		left := time.Duration(math.Ceil(min(float64(t.BacklogRuns)/drain, 1e9))) * time.Second
-		return fmt.Sprintf("%s, falling by %s a second; empty in %v at this rate", text, rate(drain), left)
-	case drain < 0:
-		return fmt.Sprintf("%s, growing by %s a second", text, rate(-drain))
+		left := time.Duration(math.Ceil(min(float64(merging)/drain, 1e9))) * time.Second
+		return fmt.Sprintf("%s, falling by %s a second; %v to go at this rate", text, rate(drain), left)
 	}
 	return text + ", steady"
 }

@@ -14,6 +14,8 @@ const (
 	detailPatience = 500 * time.Millisecond
 	rateWindow     = 10 * time.Second
 	sampleEvery    = 500 * time.Millisecond
+	// One entry may move shard time by 500 ms, and a follower applies a little after its leader.
+	catchUpSlack = time.Second
 )
 
 // Detail gathers the larger part of the status, and diagnoses a table if one is named. It is nil before init.
@@ -64,15 +66,20 @@ type rates []sample
 
 type sample struct {
 	at            time.Duration
+	shardTime     time.Duration
 	jobs, backlog float64
 }
 
 // measure fills in a status's rates.
 func (r *rates) measure(now time.Duration, s *tampv1.ShardStatus) {
-	latest := sample{now, float64(s.CommittedJobs), float64(s.BacklogRuns)}
-	if s.Leader == 0 && len(*r) == 0 || s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+	latest := sample{now, time.Duration(s.TimeMs) * time.Millisecond, float64(s.CommittedJobs), float64(s.BacklogRuns)}
+	if s.Leader == 0 && len(*r) == 0 || s.Replaying {
 		*r = nil // Replaying a log is no rate.
 		return
+	}
+	// Nor is catching up with one, which shows as shard time passing faster than the clock.
+	if n := len(*r); n > 0 && latest.shardTime-(*r)[n-1].shardTime > now-(*r)[n-1].at+catchUpSlack {
+		*r = nil
 	}
 	if n := len(*r); n == 0 || now-(*r)[n-1].at >= sampleEvery {
 		*r = append(*r, latest)

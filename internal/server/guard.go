@@ -18,7 +18,7 @@ func guard(next http.Handler, loopbackOnly bool) http.Handler {
 		case loopbackOnly && !isLoopbackName((&url.URL{Host: r.Host}).Hostname()):
 			// A page whose DNS name was pointed at loopback counts as same-origin, but sends its own name.
 			http.Error(w, "This node listens on loopback and answers only to localhost or a loopback address.", http.StatusForbidden)
-		case fromAnotherOrigin(r):
+		case fromAnotherOrigin(r) && !opensDashboard(r):
 			http.Error(w, "This node does not answer web pages of other origins.", http.StatusForbidden)
 		case r.ContentLength != 0 && !isJSON(r.Header.Get("Content-Type")):
 			// A page cannot send this type to another origin without a preflight, which is never granted.
@@ -41,6 +41,12 @@ func fromAnotherOrigin(r *http.Request) bool {
 	}
 	u, err := url.Parse(origin)
 	return err != nil || u.Host == "" || u.Host != r.Host
+}
+
+// opensDashboard is true when someone follows a link to the page. It is static and only reads, it cannot be framed,
+// and the page that linked to it cannot see into it.
+func opensDashboard(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Mode") == "navigate" && r.Header.Get("Sec-Fetch-Dest") == "document"
 }
 
 func isLoopbackName(host string) bool {

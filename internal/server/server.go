@@ -113,6 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	collecting, stopCollecting := context.WithCancel(ctx)
 	serving.Go(func() { collect(collecting, n, service, log) })
 	serving.Go(func() { sec.run(collecting) })
+	serving.Go(func() { service.Watch(collecting) })
 	serving.Go(func() { announceExpiry(collecting, certificate, log) })
 	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)
 	if cfg.Listening != nil {

@@ -134,6 +134,8 @@ func TestAPageOfAnotherOriginCanDoNothing(t *testing.T) {
 		expect(t, n, 403, "", "POST", "/v1/tables", spec, headers...)
 		expect(t, n, 403, "", "OPTIONS", "/v1/tables", "", headers...)
 		expect(t, n, 403, "", "GET", "/debug/pprof/heap", "", headers...)
+		expect(t, n, 403, "", "GET", "/v1/tables", "", append(headers, "Sec-Fetch-Mode", "navigate", "Sec-Fetch-Dest", "document")...)
+		expect(t, n, 403, "", "GET", "/", "", append(headers, "Sec-Fetch-Mode", "navigate", "Sec-Fetch-Dest", "iframe")...)
 	}
 	for _, form := range []string{"text/plain", "application/x-www-form-urlencoded", "text/plain; application/json", ""} {
 		expect(t, n, 415, "application/json", "POST", "/v1/tables", spec, "Content-Type", form)

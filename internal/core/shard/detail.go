@@ -16,6 +16,7 @@ func (s *Shard) Detail(now time.Duration, table string) *tampv1.NodeDetail {
 		return detail
 	}
 	detail.WorstTables = s.catalog.Worst()
+	s.takeCensus(now)
 	if table != "" && catalog.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {
 		detail.Diagnosis = &tampv1.Diagnosis{} // Left empty, it says that there is no such table.
 	}

@@ -44,6 +44,8 @@ type Shard struct {
 	appliedEntries, appliedCommands, throttledCalls uint64
 	batches                                         histogram.Sizes
 	startDelays                                     histogram.Durations
+	replay                                          replay
+	census                                          census
 }
 
 // New starts a replica from what its disk holds.
@@ -128,7 +130,9 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)
+	status.Replaying = s.replay.underWay(r)
 	if s.leader != nil {
+		s.census.describe(status)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		for _, offer := range s.leader.doors[0].offered {

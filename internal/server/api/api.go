@@ -34,6 +34,7 @@ type Service struct {
 	certificate  Certificate
 	longListings listingShares
 	pieces       pieceMemo
+	watch        watch
 }
 
 // New returns the service of a node, which need not be in a cluster yet.

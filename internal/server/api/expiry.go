@@ -36,6 +36,7 @@ func (s *Service) Unfit() string {
 // NodeStatus returns the node's own status, with what is known of its certificate.
 func (s *Service) NodeStatus() *tampv1.NodeStatus {
 	status := s.node.Status()
+	s.watch.describe(status)
 	if s.certificate.Expiry.IsZero() {
 		return status
 	}

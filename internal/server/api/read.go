@@ -54,7 +54,12 @@ func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_L
 	ctx := stream.Context()
 	return read[tampv1.ListTablesResponse]{
 		method: tampv1.Tamp_ListTables_FullMethodName, request: req, send: stream.Send,
-		local: func(shard uint32) error { return s.sendTables(ctx, shard, req.Prefix, stream.Send) },
+		local: func(shard uint32) error {
+			if req.Search != "" {
+				return s.searchTables(ctx, shard, req, stream.Send)
+			}
+			return s.sendTables(ctx, shard, req.Prefix, stream.Send)
+		},
 	}.ofAllShards(ctx, s)
 }
 

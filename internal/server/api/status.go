@@ -22,12 +22,18 @@ const memberPatience = time.Second
 
 // Status implements tampv1.TampServer.
 func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
-	if req.Detail && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
+	if (req.Detail || req.History) && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the detail describes tables, so it needs the role reader, writer or admin")
 	}
-	own := s.NodeStatus()
+	// The detail comes first, since asking for it refreshes some of the shards' figures.
+	var detail *tampv1.NodeDetail
 	if req.Detail {
-		own.Detail = s.node.Detail(ctx, req.Table)
+		detail = s.node.Detail(ctx, req.Table)
+	}
+	own := s.NodeStatus()
+	own.Detail = detail
+	if req.History {
+		own.History = s.watch.history.Own()
 	}
 	return own, nil
 }
@@ -41,18 +47,32 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	if err := catalog.CheckTableName(req.Table); req.Table != "" && err != nil {
 		return nil, badRequest(err)
 	}
-	members := make([]*tampv1.MemberStatus, len(genesis.Members))
-	var asking sync.WaitGroup
-	for i, m := range genesis.Members {
-		asking.Go(func() { members[i] = s.askMember(ctx, m, &tampv1.StatusRequest{Detail: true, Table: req.Table}) })
+	var gathering sync.WaitGroup
+	defer gathering.Wait()
+	if req.HistoryAfterMs != nil && *req.HistoryAfterMs == 0 {
+		gathering.Go(func() { s.gatherHistory(ctx, genesis) })
 	}
-	asking.Wait()
+	members := s.askMembers(ctx, genesis, &tampv1.StatusRequest{Detail: true, Table: req.Table})
 	cluster, err := overview.Join(genesis, members, req.Table)
 	if err != nil {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, err.Error())
 	}
 	cluster.Id = s.node.ID()
+	if req.HistoryAfterMs != nil {
+		gathering.Wait()
+		cluster.History = s.watch.history.After(genesis, *req.HistoryAfterMs)
+	}
 	return cluster, nil
+}
+
+func (s *Service) askMembers(ctx context.Context, genesis *tampv1.Genesis, req *tampv1.StatusRequest) []*tampv1.MemberStatus {
+	members := make([]*tampv1.MemberStatus, len(genesis.Members))
+	var asking sync.WaitGroup
+	for i, m := range genesis.Members {
+		asking.Go(func() { members[i] = s.askMember(ctx, m, req) })
+	}
+	asking.Wait()
+	return members
 }
 
 func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.StatusRequest) *tampv1.MemberStatus {

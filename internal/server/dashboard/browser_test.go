@@ -82,8 +82,9 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	for window := range int64(40) {
 		ingest(t, n, table, window+1, []uint64{3 << 30, 200 << 20, 9 << 20, 1 << 20}[window%3:]...)
 	}
-	_, err = n.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true)})
+	paused, err := n.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true)})
 	check(t, err)
+	backlog := fmt.Sprint(paused.BacklogRuns, " runs")
 	go func() {
 		for t.Context().Err() == nil {
 			_, _ = poll(t.Context(), n, format)
@@ -95,12 +96,25 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.open("http://" + n.Address)
 	b.await("#summary", "4 of 4 members up", "3 shards")
 	b.await("#members .badge.tone-accent", "leads", "0", "1", "2")
-	b.await("#plots .reading", "71 runs")
+	b.await("#plots .reading", backlog)
+	b.await("#plots .note", "all paused or resting")
+	b.await("#summary", "1 warning")
+	b.await("#alerts", "Merging is paused: 1 table of 1")
+	b.await("#totals", "Write amplification1×")
 	b.await("#workers", markup("worker"), markup("build"), format)
 	b.await("#failing", table, markup("reason"), markup("worker"))
 	b.await("#worst", table, "paused")
 	b.screenshot("cluster")
 	b.wantClean()
+
+	// On a phone, the failing job's reason is on the screen.
+	b.resize(400)
+	b.await("#failing .prose", markup("reason"))
+	if right := b.eval(`return Math.max(...[...document.querySelectorAll("#failing td")].map((td) => td.getBoundingClientRect().right)) <= 400`); right != "true" {
+		t.Error("a failing job reaches past 400 px")
+	}
+	b.screenshot("phone")
+	b.resize(1360)
 
 	b.act("#worst a", "click", object{})
 	b.await("#table h1", table)
@@ -126,7 +140,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.await("#summary", "3 of 4 members up")
 	b.await("#members .badge", "down")
 	b.await("#members .badge.tone-accent", "0", "1", "2")
-	b.await("#plots .reading", "71 runs")
+	b.await("#plots .reading", backlog)
 	b.screenshot("member-down")
 	nodes[replicas[1]-1].Stop()
 	b.await("#summary", "2 of 4 members up", "Not serving")
@@ -139,26 +153,13 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.screenshot("no-quorum-table")
 	n.Stop()
 	b.await("#alerts", "This node gave no overview")
+	b.await("#alerts a", nodes[replicas[2]-1].Address)
 	b.screenshot("node-down")
 }
 
-func TestPlotsAddUpWhatMembersCountedSinceTheLastReading(t *testing.T) {
+func TestThePageParsesNoMarkup(t *testing.T) {
 	b := newBrowser(t)
 	b.open("http://" + servertest.Start(t, 1, 1, 1, nil)[0].Address)
-	// The third member restarted, the fourth went down, the fifth came up, and one of two shards is missing.
-	got := b.eval(`
-		const { sampleOf } = await import("/dashboard/history.js");
-		const overview = (...members) => ({
-			genesis: { shards: 2 }, shards: [{}], totals: { backlog_runs: "5" },
-			members: members.map((counts) => counts ? { status: { detail: { commit_seconds: { bounds: [1, 2, 4], counts: counts.map(String), sum: 0 } } } } : {}),
-		});
-		const { commit, backlog } = sampleOf(
-			overview([7, 0, 0, 0], [0, 0, 5, 0], [9, 0, 0, 0], [1, 0, 0, 0], null),
-			overview([7, 80, 0, 0], [0, 0, 25, 0], [1, 0, 0, 50], null, [0, 0, 0, 50]), 0);
-		return [commit.count, commit.p50, commit.p99, backlog];`)
-	if want := "100,1.625,3.9,NaN"; got != want {
-		t.Errorf("count, p50, p99 and backlog are %s, want %s", got, want)
-	}
 	if got := b.eval(`try { document.body.innerHTML = "<b>"; } catch (error) { return error.name; }`); got != "TypeError" {
 		t.Errorf("the policy let a string be parsed as markup: %s", got)
 	}

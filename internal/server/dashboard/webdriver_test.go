@@ -105,6 +105,13 @@ func (b *browser) open(url string) {
 	b.call(http.MethodPost, "/url", object{"url": url}, nil)
 }
 
+// resize sets the page's width, which may be less than a window can have.
+func (b *browser) resize(width int) {
+	b.t.Helper()
+	metrics := object{"width": width, "height": 1100, "deviceScaleFactor": 1, "mobile": false}
+	b.call(http.MethodPost, "/goog/cdp/execute", object{"cmd": "Emulation.setDeviceMetricsOverride", "params": metrics}, nil)
+}
+
 // eval runs the body of an async function, and returns its result as text.
 func (b *browser) eval(script string, args ...any) (result string) {
 	b.t.Helper()
@@ -126,8 +133,14 @@ func (b *browser) act(selector, action string, body object) {
 // await returns once the visible elements that a selector matches show every one of some texts.
 func (b *browser) await(selector string, texts ...string) {
 	b.t.Helper()
+	b.awaitResult(`return [...document.querySelectorAll(args[0])].filter((e) => e.checkVisibility()).map((e) => e.textContent).join("|")`, selector, texts...)
+}
+
+// awaitResult returns once the result of a script, which is given a selector, has every one of some texts.
+func (b *browser) awaitResult(script, selector string, texts ...string) {
+	b.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		shown := b.eval(`return [...document.querySelectorAll(args[0])].filter((e) => e.checkVisibility()).map((e) => e.textContent).join("|")`, selector)
+		shown := b.eval(script, selector)
 		all := true
 		for _, text := range texts {
 			all = all && strings.Contains(shown, text)

@@ -89,7 +89,7 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 	s.counter("syncs", "Synced writes to the log.", shard.Syncs)
 	s.counter("snapshots", "Snapshots saved.", shard.Snapshots)
 	s.counter("throttled_calls", "Requests for a lease that this node turned away for now.", shard.ThrottledCalls)
-	if recovering {
+	if shard.Replaying || recovering {
 		return // Its totals start again from a snapshot, which would look like a reset.
 	}
 	s.counter("committed_jobs", "Jobs that the shard has committed. Every replica counts them.", shard.CommittedJobs)
@@ -104,6 +104,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("tables", "Tables.", float64(shard.Tables))
 	s.gauge("files", "Live files.", float64(shard.Files))
 	s.gauge("backlog_runs", "Runs that merging can still remove.", float64(shard.BacklogRuns))
+	s.gauge("resting_backlog_runs", "The part of the backlog in tables that are paused, or have no job running or ready.", float64(shard.RestingBacklogRuns))
 	s.gauge("running_jobs", "Jobs with an open lease.", float64(shard.RunningJobs))
 	s.gauge("waiting_jobs", "Jobs between attempts.", float64(shard.WaitingJobs))
 	s.gauge("failing_jobs", "Jobs that have failed three times or more.", float64(shard.FailingJobs))

@@ -144,6 +144,12 @@ func (c *cluster) warn() {
 		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
 	}
 	t := c.Totals
+	if n := t.MergingPausedTables; n > 0 {
+		warn(`Merging is paused: %s of %d. "tamp resume" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+	}
+	if n := t.DeletingPausedTables; n > 0 {
+		warn(`Deleting is paused: %s of %d. "tamp resume --deleting" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+	}
 	if n := t.QuarantinedRuns; n > 0 {
 		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))
 	} else if n := t.FailingJobs; n > 0 {

@@ -643,6 +643,13 @@ type ShardStatus struct {
 	BackupDueUnixMs uint64 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
 	// Why the shard does not take the store for its own, and so deletes nothing. Empty if it does.
 	StoreTrouble string `protobuf:"bytes,100,opt,name=store_trouble,json=storeTrouble,proto3" json:"store_trouble,omitempty"`
+	// True from a restart until this replica has applied the log that it had. Its totals are then below what they were.
+	Replaying bool `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// Only the leader knows these three, as of the last request for its detail. Exported tables are not counted.
+	MergingPausedTables  uint64 `protobuf:"varint,121,opt,name=merging_paused_tables,json=mergingPausedTables,proto3" json:"merging_paused_tables,omitempty"`
+	DeletingPausedTables uint64 `protobuf:"varint,122,opt,name=deleting_paused_tables,json=deletingPausedTables,proto3" json:"deleting_paused_tables,omitempty"`
+	// The part of the backlog that is not merging now: that of tables which are paused, or have no job running or ready.
+	RestingBacklogRuns uint64 `protobuf:"varint,123,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
@@ -937,6 +944,34 @@ func (x *ShardStatus) GetStoreTrouble() string {
 	return ""
 }
 
+func (x *ShardStatus) GetReplaying() bool {
+	if x != nil {
+		return x.Replaying
+	}
+	return false
+}
+
+func (x *ShardStatus) GetMergingPausedTables() uint64 {
+	if x != nil {
+		return x.MergingPausedTables
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetDeletingPausedTables() uint64 {
+	if x != nil {
+		return x.DeletingPausedTables
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetRestingBacklogRuns() uint64 {
+	if x != nil {
+		return x.RestingBacklogRuns
+	}
+	return 0
+}
+
 func (x *ShardStatus) GetFailingJobs() uint64 {
 	if x != nil {
 		return x.FailingJobs
@@ -1090,6 +1125,10 @@ type NodeStatus struct {
 	PeakRssBytes uint64  `protobuf:"varint,12,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
 	// Heap in use after the last garbage collection.
 	LiveHeapBytes uint64 `protobuf:"varint,13,opt,name=live_heap_bytes,json=liveHeapBytes,proto3" json:"live_heap_bytes,omitempty"`
+	// When this process started.
+	StartedUnixMs uint64 `protobuf:"varint,120,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// Set if asked for.
+	History *History `protobuf:"bytes,121,opt,name=history,proto3" json:"history,omitempty"`
 	// Why this node should get no traffic, for the operator. Empty if it is fit.
 	Unfit string `protobuf:"bytes,14,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// Set if asked for.
@@ -1224,6 +1263,20 @@ func (x *NodeStatus) GetLiveHeapBytes() uint64 {
 		return x.LiveHeapBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetStartedUnixMs() uint64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetUnfit() string {
@@ -1729,6 +1782,8 @@ type ClusterStatus struct {
 	WorstTables []*Table `protobuf:"bytes,11,rep,name=worst_tables,json=worstTables,proto3" json:"worst_tables,omitempty"`
 	// For the operator.
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Set if asked for.
+	History *History `protobuf:"bytes,120,opt,name=history,proto3" json:"history,omitempty"`
 	// Set if a table was named.
 	Diagnosis     *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1849,6 +1904,13 @@ func (x *ClusterStatus) GetWarnings() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
 	if x != nil {
 		return x.Diagnosis
@@ -1940,7 +2002,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/history.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -1978,7 +2040,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
-	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xb0\f\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xea\r\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2017,7 +2079,11 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
 	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
 	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12#\n" +
-	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12!\n" +
+	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12\x1c\n" +
+	"\treplaying\x18x \x01(\bR\treplaying\x122\n" +
+	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
+	"\x16deleting_paused_tables\x18z \x01(\x04R\x14deletingPausedTables\x120\n" +
+	"\x14resting_backlog_runs\x18{ \x01(\x04R\x12restingBacklogRuns\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
@@ -2034,7 +2100,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9e\x05\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf2\x05\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2052,7 +2118,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\v \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +
 	"\x0epeak_rss_bytes\x18\f \x01(\x04R\fpeakRssBytes\x12&\n" +
-	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes\x12\x14\n" +
+	"\x0flive_heap_bytes\x18\r \x01(\x04R\rliveHeapBytes\x12&\n" +
+	"\x0fstarted_unix_ms\x18x \x01(\x04R\rstartedUnixMs\x12*\n" +
+	"\ahistory\x18y \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x14\n" +
 	"\x05unfit\x18\x0e \x01(\tR\x05unfit\x12+\n" +
 	"\x06detail\x18\x0f \x01(\v2\x13.tamp.v1.NodeDetailR\x06detail\x12\x18\n" +
 	"\aserving\x18\x10 \x01(\bR\aserving\x12\x1a\n" +
@@ -2093,7 +2161,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xf2\x03\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\x9e\x04\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2108,7 +2176,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"idle_slots\x18\n" +
 	" \x01(\x04R\tidleSlots\x121\n" +
 	"\fworst_tables\x18\v \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x12\x1a\n" +
-	"\bwarnings\x18\f \x03(\tR\bwarnings\x120\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
+	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x120\n" +
 	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\x9c\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2171,7 +2240,8 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Finding)(nil),       // 15: tamp.v1.Finding
 	(*ClusterStatus)(nil), // 16: tamp.v1.ClusterStatus
 	(*MemberStatus)(nil),  // 17: tamp.v1.MemberStatus
-	(*Table)(nil),         // 18: tamp.v1.Table
+	(*History)(nil),       // 18: tamp.v1.History
+	(*Table)(nil),         // 19: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2183,30 +2253,32 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	6,  // 6: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
 	3,  // 7: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
 	7,  // 8: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	11, // 9: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 10: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	13, // 11: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	18, // 12: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 13: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 14: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 15: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 16: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	18, // 17: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 18: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 19: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 20: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 21: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	7,  // 22: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 23: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 24: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	18, // 25: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	14, // 26: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	9,  // 27: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 9: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	11, // 10: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 11: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	13, // 12: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	19, // 13: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 14: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 15: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 16: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 17: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	19, // 18: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 19: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 20: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 21: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 22: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	7,  // 23: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 24: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 25: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	19, // 26: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	18, // 27: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 28: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	9,  // 29: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2214,6 +2286,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	if File_proto_tamp_v1_cluster_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1186,7 +1186,10 @@ func (x *DropTableRequest) GetIfEmpty() bool {
 type ListTablesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only tables whose names start with this.
-	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only tables whose names hold this text, whatever their case. Each shard gives its best 21: the exact name,
+	// then names that start with it, then the others, and shorter names first.
+	Search        string `protobuf:"bytes,120,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1227,13 @@ func (*ListTablesRequest) Descriptor() ([]byte, []int) {
 func (x *ListTablesRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListTablesRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
 	}
 	return ""
 }
@@ -1896,7 +1906,9 @@ type StatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Detail bool                   `protobuf:"varint,1,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With detail: a table to diagnose.
-	Table         string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Table string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Also give this node's own readings of the cluster. Members ask each other for them.
+	History       bool `protobuf:"varint,120,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1945,12 +1957,21 @@ func (x *StatusRequest) GetTable() string {
 	return ""
 }
 
+func (x *StatusRequest) GetHistory() bool {
+	if x != nil {
+		return x.History
+	}
+	return false
+}
+
 type OverviewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also say why this table is or is not merging.
-	Table         string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Also give the readings and events after this time, in Unix ms. With 0, the other members' are gathered too.
+	HistoryAfterMs *uint64 `protobuf:"varint,120,opt,name=history_after_ms,json=historyAfterMs,proto3,oneof" json:"history_after_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OverviewRequest) Reset() {
@@ -1988,6 +2009,13 @@ func (x *OverviewRequest) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *OverviewRequest) GetHistoryAfterMs() uint64 {
+	if x != nil && x.HistoryAfterMs != nil {
+		return *x.HistoryAfterMs
+	}
+	return 0
 }
 
 var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
@@ -2093,9 +2121,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
-	"\bif_empty\x18Z \x01(\bR\aifEmpty\"+\n" +
+	"\bif_empty\x18Z \x01(\bR\aifEmpty\"C\n" +
 	"\x11ListTablesRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"<\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06search\x18x \x01(\tR\x06search\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
 	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"m\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
@@ -2134,12 +2163,15 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
 	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
 	"\x0fOverrideRequest\x12(\n" +
-	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"=\n" +
+	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"W\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\tR\x05table\"'\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
+	"\ahistory\x18x \x01(\bR\ahistory\"k\n" +
 	"\x0fOverviewRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table*n\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12-\n" +
+	"\x10history_after_ms\x18x \x01(\x04H\x00R\x0ehistoryAfterMs\x88\x01\x01B\x13\n" +
+	"\x11_history_after_ms*n\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
@@ -2381,6 +2413,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_tamp_proto_msgTypes[7].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[10].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

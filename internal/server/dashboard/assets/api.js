@@ -1,4 +1,6 @@
 const PATIENCE_MS = 10_000;
+// An answer may be slow only because the cluster stalled, and what follows a stall is what an operator most needs to see.
+const MAX_REST_MS = 4_000;
 
 async function request(path, query, signal) {
   // location.origin leaves out a password in the page's address, which fetch would refuse.
@@ -14,36 +16,30 @@ async function request(path, query, signal) {
 
 export const get = async (path, query, signal) => (await request(path, query, signal)).json();
 
-// Reads no more of the stream than it needs: a short prefix may match every table.
-export async function findTables(prefix, limit, signal) {
-  const reader = (await request("tables", { prefix }, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
-  const tables = [];
-  for (let rest = ""; tables.length <= limit; ) {
-    const { done, value } = await reader.read();
-    if (done) break;
-    const lines = (rest + value).split("\n");
-    rest = lines.pop();
-    for (const { result, error } of lines.map((line) => JSON.parse(line))) {
-      if (error) throw new Error(error.message);
-      tables.push(...result.tables);
-    }
-  }
-  await reader.cancel();
-  tables.sort((a, b) => a.spec.name.localeCompare(b.spec.name));
+// Each shard sends its best matches. They are put in the order in which it chose them.
+export async function findTables(search, limit, signal) {
+  const lines = (await (await request("tables", { search }, signal)).text()).split("\n").filter(Boolean);
+  const tables = lines.map((line) => JSON.parse(line)).flatMap(({ result, error }) => {
+    if (error) throw new Error(error.message);
+    return result.tables;
+  });
+  const folded = search.trim().toLowerCase();
+  const rank = (name) => [name === search, name.toLowerCase() === folded, name.toLowerCase().startsWith(folded), true].indexOf(true);
+  tables.sort(({ spec: { name: a } }, { spec: { name: b } }) => rank(a) - rank(b) || a.length - b.length || (a < b ? -1 : 1));
   return { tables: tables.slice(0, limit), more: tables.length > limit };
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 // Runs step every so many milliseconds until the signal, one at a time. A slow step is followed by a
-// rest that is restFactor times as long, which bounds the share of a core that one page can take.
+// rest that is restFactor times as long, within reason, which bounds the share of a core that one page can take.
 export async function repeat({ every, restFactor = 0, signal }, step, failed) {
   while (!signal.aborted) {
     const start = performance.now();
     let rest = 0;
     try {
       await step();
-      rest = restFactor * (performance.now() - start);
+      rest = Math.min(MAX_REST_MS, restFactor * (performance.now() - start));
     } catch (error) {
       if (!signal.aborted) failed(error);
     }

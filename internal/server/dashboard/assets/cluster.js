@@ -1,5 +1,5 @@
 import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } from "./dom.js";
-import { bytes, count, plural, seconds, word } from "./units.js";
+import { bytes, clock, count, plural, rate, seconds, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
 
@@ -8,6 +8,25 @@ export function summary({ id, genesis, members, ready, warnings }) {
   const health = !ready ? badge("bad", "Not serving") : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
   const self = genesis.members.find((member) => member.id === id);
   return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name))];
+}
+
+// For when this node is silent. A link keeps the view.
+export function otherMembers({ id, genesis, members }) {
+  const others = members.filter((_, i) => genesis.members[i].id !== id);
+  const link = (m) => h("a", { href: `${location.protocol}//${m.address}/${location.hash}` }, `${m.name} (${m.address})`);
+  return others.length > 0 && ["These members serve the page too: ", others.map((m, i) => [i > 0 && ", ", link(m)]), "."];
+}
+
+const eventBadges = { warning: ["warn", "began"], ended: ["good", "ended"], change: ["dim", "change"] };
+
+export function events(list) {
+  const today = new Date().toDateString();
+  const when = (ms) => (new Date(ms).toDateString() === today ? clock(ms) : new Date(ms).toLocaleString("sv"));
+  return [heading("Events", "newest first"), grid(list.toReversed(), [
+    ["Time", (e) => when(Number(e.unix_ms))],
+    ["", (e) => badge(...eventBadges[word(e.kind)])],
+    ["What", (e) => prose(e.text), "wide"],
+  ], "Nothing has happened since the members started.")];
 }
 
 const replicaStates = {
@@ -64,6 +83,7 @@ export function totals({ totals: t, shards }) {
     "Jobs committed": count(t.committed_jobs),
     Ingested: bytes(t.ingested_bytes),
     "Written by merges": bytes(t.merged_bytes),
+    "Write amplification": t.ingested_bytes > 0 ? `${rate(1 + t.merged_bytes / t.ingested_bytes)}×` : "–",
     "Garbage files": count(t.garbage_files),
     "Held files": count(t.held_files),
     "Quarantined runs": count(t.quarantined_runs),

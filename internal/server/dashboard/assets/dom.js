@@ -54,7 +54,8 @@ export const prose = (...text) => h("div", { class: "prose" }, text);
 export const name = (text) => h("bdi", { class: "name", title: text }, text);
 
 export const linkTo = (place) => "#" + new URLSearchParams(place);
-export const tableLink = (table) => h("a", { href: linkTo({ table }) }, name(table));
+// A table's name wraps, since long names often differ only at their ends.
+export const tableLink = (table) => h("a", { class: "table-link", href: linkTo({ table }) }, h("bdi", {}, table));
 
 export const meter = (part, whole) =>
   svg("svg", { class: "meter" }, svg("rect", { width: `${whole > 0 ? (100 * part) / whole : 0}%`, height: "100%" }));
@@ -67,5 +68,5 @@ export function grid(rows, columns, ifEmpty) {
   if (rows.length === 0) return h("p", { class: "dim" }, ifEmpty);
   return h("div", { class: "scroll" }, h("table", {},
     h("thead", {}, h("tr", {}, columns.map(([title, , kind = ""]) => h("th", { class: kind }, title)))),
-    h("tbody", {}, rows.map((row) => h("tr", {}, columns.map(([, of, kind = ""]) => h("td", { class: kind }, of(row))))))));
+    h("tbody", {}, rows.map((row) => h("tr", {}, columns.map(([title, of, kind = ""]) => h("td", { class: kind, "data-title": title }, of(row))))))));
 }

@@ -1,53 +1,35 @@
-export const KEPT_MS = 600_000;
+const KEPT_MS = 3_600_000;
+const EVENTS_KEPT = 200;
 
-const histograms = { commit: "commit_seconds", start: "start_delay_seconds", batch: "batch_commands" };
+// NaN stands for no reading. The API leaves such a field out, or gives null.
+const number = (value) => Number(value ?? NaN);
 
-// What all the members counted between two overviews. Each counts from the start of its own process,
-// so one that restarted, or that missed either overview, is left out.
-function growth(before, after, field) {
-  const total = { bounds: [], counts: [], count: 0, sum: 0 };
-  after.members.forEach((member, m) => {
-    const [old, now] = [before?.members[m], member].map((each) => each?.status?.detail?.[field]);
-    if (!old || !now) return;
-    const added = now.counts.map((n, i) => n - (old.counts[i] ?? 0));
-    if (added.some((n) => n < 0)) return;
-    total.bounds = now.bounds;
-    total.sum += now.sum - old.sum;
-    added.forEach((n, i) => {
-      total.counts[i] = (total.counts[i] ?? 0) + n;
-      total.count += n;
-    });
-  });
-  return total;
-}
+const spread = (s) => ({ p50: number(s?.p50), p99: number(s?.p99), mean: number(s?.mean), count: number(s?.count) });
 
-// Takes values to be spread evenly within a bucket, as Prometheus does. NaN if there are none.
-function quantile({ bounds, counts, count }, q) {
-  let left = q * count;
-  for (const [i, n] of counts.entries()) {
-    if (n > 0 && left <= n) {
-      const low = bounds[i - 1] ?? 0;
-      return low + (((bounds[i] ?? low) - low) * left) / n;
-    }
-    left -= n;
-  }
-  return NaN;
-}
+// A point of every plot.
+const sampleOf = (reading) => ({
+  time: Number(reading.unix_ms),
+  backlog: number(reading.backlog_runs),
+  resting: number(reading.resting_backlog_runs),
+  drain: number(reading.drain_per_second),
+  jobs: number(reading.jobs_per_second),
+  running: number(reading.running_jobs),
+  ingested: number(reading.ingested_bytes_per_second),
+  merged: number(reading.merged_bytes_per_second),
+  commit: spread(reading.commit_seconds),
+  start: spread(reading.start_delay_seconds),
+  batch: spread(reading.batch_commands),
+});
 
-// A point of every plot. NaN stands for no reading.
-export function sampleOf(before, overview, time) {
-  // Totals that lack a shard would look like a sudden drain.
-  const totals = overview.shards.length === overview.genesis.shards ? overview.totals : {};
-  const sample = {
-    time,
-    backlog: Number(totals.backlog_runs),
-    drain: Number(totals.drain_per_second),
-    jobs: Number(totals.jobs_per_second),
-    running: Number(totals.running_jobs),
+export const noPast = { samples: [], events: [], period: 0 };
+
+// Adds a history from the API, which begins where the past ends.
+export function extend(past, { readings, events, period_ms }) {
+  const samples = [...past.samples, ...readings.map(sampleOf)];
+  const end = samples.at(-1)?.time;
+  return {
+    samples: samples.filter(({ time }) => time > end - KEPT_MS),
+    events: [...past.events, ...events].slice(-EVENTS_KEPT),
+    period: Number(period_ms),
   };
-  for (const [key, field] of Object.entries(histograms)) {
-    const grown = growth(before, overview, field);
-    sample[key] = { p50: quantile(grown, 0.5), p99: quantile(grown, 0.99), mean: grown.sum / grown.count, count: grown.count };
-  }
-  return sample;
 }

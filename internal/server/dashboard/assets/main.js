@@ -1,66 +1,80 @@
 import { findTables, get, repeat } from "./api.js";
 import * as cluster from "./cluster.js";
 import { badge, heading, notice, show } from "./dom.js";
-import { KEPT_MS, sampleOf } from "./history.js";
+import { forget, isLate, mark, refreshed } from "./freshness.js";
+import { extend, noPast } from "./history.js";
 import { plotsOf } from "./plots.js";
-import { tableView } from "./table.js";
-import { clock } from "./units.js";
+import { diagnosisView, pictureView } from "./table.js";
 
 const FAILING_SHOWN = 20;
 const FOUND_SHOWN = 20;
 const TYPING_PAUSE_MS = 200;
+// An overview waits 1 s for a member that is silent, and the next is asked for 1 s later.
+const OVERVIEW_LATE_MS = 4_000;
+const OTHERS_LATE_MS = 8_000;
 
 const element = (id) => document.getElementById(id);
 
 // The plots keep their readings whichever view is open.
 function watchCluster() {
   const { signal } = new AbortController();
-  let samples = [], previous, pointer = null;
-  const drawPlots = () => show("plots", plotsOf(samples, pointer));
+  let past = noPast, last, pointer = null, failure, whole = true;
+  const drawPlots = () => show("plots", plotsOf(past, pointer));
   element("plots").onpointermove = element("plots").onpointerleave = (event) => {
     const box = event.target.closest(".plot")?.getBoundingClientRect();
     pointer = box ? (event.clientX - box.left) / box.width : null;
     drawPlots();
   };
+  // A node that is frozen gives no error, so silence is looked for too.
+  const showSilence = () => {
+    mark();
+    if (!failure && !isLate("plots")) return;
+    whole = true; // Other members may have seen what this one missed.
+    show("summary", badge("bad", "No data"));
+    show("alerts", notice("bad", `This node gave no overview: ${failure?.message ?? "it does not answer"}. `, last && cluster.otherMembers(last)));
+  };
+  setInterval(showSilence, 500);
   repeat({ every: 1000, signal }, async () => {
-    const overview = await get("overview", {}, signal);
-    const now = Date.now();
-    samples = [...samples.filter((sample) => sample.time > now - KEPT_MS), sampleOf(previous, overview, now)];
-    previous = overview;
-    document.body.classList.remove("stale");
+    const after = whole ? 0 : past.samples.at(-1)?.time ?? 0;
+    const overview = await get("overview", { history_after_ms: after }, signal);
+    past = extend(after === 0 ? noPast : past, overview.history);
+    [last, failure, whole] = [overview, undefined, false];
     show("summary", cluster.summary(overview));
     show("alerts", overview.warnings.map((text) => notice(overview.ready ? "warn" : "bad", text)));
+    show("events", cluster.events(past.events));
     drawPlots();
     for (const part of ["worst", "totals", "members", "workers"]) show(part, cluster[part](overview));
+    for (const part of ["plots", "lists"]) refreshed(part, OVERVIEW_LATE_MS);
   }, (error) => {
-    previous = undefined;
-    document.body.classList.add("stale");
-    show("summary", badge("bad", "No data"));
-    show("alerts", notice("bad", `This node gave no overview: ${error.message}. `,
-      samples.length > 0 && `What follows is from ${clock(samples.at(-1).time)}. Any other member serves this page too.`));
+    failure = error;
+    showSilence();
   });
 }
 
-function watchTable(place, signal) {
-  const parts = {};
-  const setter = (part) => (value) => {
-    parts[part] = value;
-    show("table", tableView(place, parts));
+// Keeps one part of the page current. view takes what load gives, or the Error if that fails.
+function watch(id, { every, signal }, load, view) {
+  forget(id);
+  const draw = (result) => {
+    show(id, view(result));
+    refreshed(id, OTHERS_LATE_MS);
   };
-  const [setDiagnosis, setSketch] = [setter("diagnosis"), setter("sketch")];
-  show("table", tableView(place, parts));
-  repeat({ every: 2000, signal }, async () => setDiagnosis((await get("overview", { table: place.table }, signal)).diagnosis), setDiagnosis);
+  repeat({ every, restFactor: 20, signal }, async () => {
+    if (!document.hidden) draw(await load());
+  }, draw);
+}
+
+function watchTable(place, signal) {
+  show("diagnosis", diagnosisView(place));
+  show("picture");
+  watch("diagnosis", { every: 2000, signal }, async () => (await get("overview", { table: place.table }, signal)).diagnosis, (d) => diagnosisView(place, d));
   const query = place.cell === undefined ? { sketch: true } : { sketch: true, first_cell: place.cell };
-  repeat({ every: 2000, restFactor: 20, signal }, async () => {
-    if (!document.hidden) setSketch((await get(`tables/${encodeURIComponent(place.table)}`, query, signal)).sketch);
-  }, setSketch);
+  watch("picture", { every: 2000, signal }, async () => (await get(`tables/${encodeURIComponent(place.table)}`, query, signal)).sketch, (s) => pictureView(place, s));
 }
 
 function watchFailing(table, signal) {
   show("failing");
-  repeat({ every: 3000, restFactor: 20, signal }, async () => {
-    if (!document.hidden) show("failing", cluster.failing(await get("jobs", { failing: true, limit: FAILING_SHOWN, table }, signal)));
-  }, (error) => show("failing", heading("Failing jobs"), notice("bad", error.message)));
+  watch("failing", { every: 3000, signal }, () => get("jobs", { failing: true, limit: FAILING_SHOWN, table }, signal),
+    (jobs) => (jobs instanceof Error ? [heading("Failing jobs"), notice("bad", jobs.message)] : cluster.failing(jobs)));
 }
 
 let searching = new AbortController();
@@ -68,16 +82,12 @@ let searching = new AbortController();
 function search() {
   searching.abort();
   const { signal } = (searching = new AbortController());
-  const prefix = element("search").value;
-  if (prefix === "") return show("found");
-  setTimeout(async () => {
-    try {
-      const { tables, more } = await findTables(prefix, FOUND_SHOWN, signal);
-      show("found", heading("Tables found", more && "there are more; keep typing"), cluster.tables(tables, "No table's name starts so."));
-    } catch (error) {
-      if (!signal.aborted) show("found", notice("bad", error.message));
-    }
-  }, TYPING_PAUSE_MS);
+  const text = element("search").value;
+  forget("found");
+  if (text.trim() === "") return show("found");
+  const view = (found) => found instanceof Error ? notice("bad", found.message)
+    : [heading("Tables found", found.more && "there are more; keep typing"), cluster.tables(found.tables, "No table's name has that in it.")];
+  setTimeout(() => signal.aborted || watch("found", { every: 3000, signal }, () => findTables(text, FOUND_SHOWN, signal), view), TYPING_PAUSE_MS);
 }
 
 let viewing = new AbortController();

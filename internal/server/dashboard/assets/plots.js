@@ -1,14 +1,18 @@
 import { badge, dim, h, svg } from "./dom.js";
-import { clock, count, plural, rate, seconds } from "./units.js";
+import { bytes, clock, count, plural, rate, seconds } from "./units.js";
 
 const MIN_SPAN_MS = 30_000;
-// Readings further apart than this are not joined.
-const GAP_MS = 5_000;
+// Readings more than this many periods apart are not joined.
+const GAP_PERIODS = 2.5;
 
-function trend({ backlog, drain }) {
+// Only runs that are merging now count towards the time left.
+function trend({ backlog, resting, drain }) {
+  const merging = Math.max(0, backlog - resting);
+  const rest = resting > 0 ? `; ${count(backlog - merging)} paused or resting` : "";
   if (backlog === 0) return "nothing to merge";
-  if (drain > 0) return `−${rate(drain)}/s, empty in ${seconds(Math.ceil(backlog / drain))}`;
-  return drain < 0 ? `growing by ${rate(-drain)}/s` : "steady";
+  if (drain < 0) return `growing by ${rate(-drain)}/s${rest}`;
+  if (merging === 0) return "all paused or resting";
+  return (drain > 0 ? `−${rate(drain)}/s, ${seconds(Math.ceil(merging / drain))} to go` : "steady") + rest;
 }
 
 const latency = (title, key, about, idle) => ({
@@ -26,6 +30,10 @@ const plots = [
     title: "Jobs", about: "Committed jobs, over the last 10 s", idle: "a shard is down",
     unit: "a second", format: rate, lines: [(s) => s.jobs], note: (s) => `${count(s.running)} running`,
   },
+  {
+    title: "Bytes merged", about: "Bytes a second that merges and writers committed", idle: "a shard is down",
+    unit: "a second", format: bytes, lines: [(s) => s.merged, (s) => s.ingested], note: (s) => badge("warn", `ingested ${bytes(s.ingested)}`),
+  },
   latency("Commit latency", "commit", "From a result's arrival until its verdict", "no commits"),
   latency("Start delay", "start", "From when a job became possible until its first grant", "no jobs started"),
   {
@@ -41,22 +49,23 @@ function roundUp(n) {
 }
 
 // Cuts a line into stretches of [time, value] with no reading missing.
-function stretches(samples, line) {
+function stretches({ samples, period }, line) {
   const all = [];
   samples.forEach((sample, i) => {
     if (Number.isNaN(line(sample))) return;
-    if (i === 0 || Number.isNaN(line(samples[i - 1])) || sample.time - samples[i - 1].time > GAP_MS) all.push([]);
+    if (i === 0 || Number.isNaN(line(samples[i - 1])) || sample.time - samples[i - 1].time > GAP_PERIODS * period) all.push([]);
     all.at(-1).push([sample.time, line(sample)]);
   });
   return all;
 }
 
-function draw(plot, samples, x, pointed) {
+function draw(plot, past, x, pointed) {
+  const { samples } = past;
   const top = roundUp(Math.max(...plot.lines.flatMap((line) => samples.map(line)).filter(Number.isFinite)));
   const y = (value) => (100 - (100 * value) / top).toFixed(1);
   // The "h0" makes a lone reading a dot.
   const trace = (points) => `M${points.map(([time, value]) => `${x(time)},${y(value)}`).join("L")}h0`;
-  const lines = plot.lines.map((line) => stretches(samples, line));
+  const lines = plot.lines.map((line) => stretches(past, line));
   const rule = (at) => svg("line", { x1: 0, x2: "100%", y1: at, y2: at });
   return svg("svg", { class: "plot", role: "img", "aria-label": plot.about },
     ["0%", "50%", "100%"].map(rule),
@@ -68,7 +77,8 @@ function draw(plot, samples, x, pointed) {
 }
 
 // pointer is how far across a plot the mouse is, from 0 to 1, or null. Every plot then reads out that moment.
-export function plotsOf(samples, pointer) {
+export function plotsOf(past, pointer) {
+  const { samples } = past;
   if (samples.length === 0) return [];
   const end = samples.at(-1).time;
   const span = Math.max(MIN_SPAN_MS, end - samples[0].time);
@@ -81,8 +91,8 @@ export function plotsOf(samples, pointer) {
     return h("figure", {},
       h("h2", { title: plot.about }, plot.title),
       h("p", { class: "reading" }, known ? [plot.format(value), " ", dim(plot.unit)] : "–"),
-      h("p", { class: "dim" }, known ? plot.note(sample) : plot.idle),
-      draw(plot, samples, x, pointed),
+      h("p", { class: "dim note" }, known ? plot.note(sample) : plot.idle),
+      draw(plot, past, x, pointed),
       h("div", { class: "axis" }, dim(clock(end - span)), dim(pointed ? `at ${clock(sample.time)}` : clock(end))));
   });
 }

@@ -87,20 +87,20 @@ function picture(place, sketch) {
   ];
 }
 
-// Each of diagnosis and sketch is missing until it arrives, and an Error if its call failed.
-export function tableView(place, { diagnosis, sketch }) {
+export const pictureView = (place, sketch) => (sketch instanceof Error ? h("p", { class: "dim" }, `No picture: ${sketch.message}`) : picture(place, sketch));
+
+// diagnosis is missing until it arrives, and an Error if its call failed.
+export function diagnosisView(place, diagnosis) {
   const table = diagnosis?.table;
-  const failures = new Set([diagnosis, sketch].filter((part) => part instanceof Error).map((error) => error.message));
   return [
     h("div", { class: "heading" },
       h("h1", {}, h("bdi", {}, place.table)),
       dim(table && [name(table.spec.format), ` · ${word(table.spec.merge_rule)} · version ${count(table.version)} · `], h("a", { href: "#" }, "back to the cluster"))),
-    [...failures].map((message) => notice("bad", message)),
+    diagnosis instanceof Error && notice("bad", diagnosis.message),
     diagnosis?.findings?.map(({ kind, text }) => {
       const tone = findingTones[word(kind)] ?? "dim";
       return notice(tone, badge(tone, word(kind)), " ", text);
     }),
     table && describe(table),
-    sketch?.cells && picture(place, sketch),
   ];
 }

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/server/overview"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// The store is asked one question this often, and has this long to answer.
+	storeProbeEvery = 5 * time.Second
+	// One slow answer is no outage.
+	storeFailuresToWarn = 2
+)
+
+// watch is what a node finds out by itself, whether or not anyone is looking.
+type watch struct {
+	history   overview.History
+	startedMs atomic.Uint64
+	// storeTrouble is nil while the store answers.
+	storeTrouble atomic.Pointer[string]
+}
+
+func (w *watch) describe(status *tampv1.NodeStatus) {
+	status.StartedUnixMs = w.startedMs.Load()
+	if trouble := w.storeTrouble.Load(); trouble != nil {
+		status.Warnings = append(status.Warnings, "cannot use the store: "+*trouble)
+	}
+}
+
+// Watch takes readings of the cluster and checks on the store, until ctx ends.
+func (s *Service) Watch(ctx context.Context) {
+	s.watch.startedMs.Store(uint64(time.Now().UnixMilli()))
+	select {
+	case <-s.node.Started():
+	case <-ctx.Done():
+		return
+	}
+	var watching sync.WaitGroup
+	watching.Go(func() { s.takeReadings(ctx, s.node.Genesis()) })
+	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() != "" {
+		watching.Go(func() { s.probeStore(ctx) })
+	}
+	watching.Wait()
+}
+
+func (s *Service) takeReadings(ctx context.Context, genesis *tampv1.Genesis) {
+	period := overview.Period(genesis)
+	for gathered := false; ctx.Err() == nil; {
+		// The members read at the same moments, so that one's reading can stand in for another's.
+		now := time.Now()
+		due := now.Truncate(period).Add(period)
+		select {
+		case <-time.After(due.Sub(now)):
+		case <-ctx.Done():
+			return
+		}
+		cluster, err := s.Overview(ctx, &tampv1.OverviewRequest{})
+		if err != nil || ctx.Err() != nil {
+			continue
+		}
+		// Gathering now, and not only when someone asks, lets the past outlast a restart of each member in turn.
+		if !gathered && cluster.Ready {
+			s.gatherHistory(ctx, genesis)
+			gathered = true
+		}
+		s.watch.history.Add(due, cluster)
+	}
+}
+
+// gatherHistory fills the gaps in this node's history from those of the other members.
+func (s *Service) gatherHistory(ctx context.Context, genesis *tampv1.Genesis) {
+	for _, member := range s.askMembers(ctx, genesis, &tampv1.StatusRequest{History: true}) {
+		if member.Status.GetGenesis().GetClusterId() == genesis.ClusterId {
+			s.watch.history.Merge(member.Status.GetHistory())
+		}
+	}
+}
+
+// probeStore looks up an object that does not exist. Nothing else asks the store anything while there is no garbage.
+func (s *Service) probeStore(ctx context.Context) {
+	failures := 0
+	for ticks := time.Tick(storeProbeEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		settings := s.node.Status().GetSettings()
+		if settings == nil {
+			continue
+		}
+		store, err := s.OpenStore(settings.GetStore())
+		if err == nil {
+			asking, cancel := context.WithTimeout(ctx, storeProbeEvery)
+			_, err = store.Stat(asking, settings.GetRoot()+"/probe")
+			cancel()
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			failures = 0
+			s.watch.storeTrouble.Store(nil)
+			continue
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = errors.New("it does not answer")
+		}
+		if failures++; failures >= storeFailuresToWarn {
+			s.watch.storeTrouble.Store(new(err.Error()))
+		}
+	}
+}

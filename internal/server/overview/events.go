@@ -1,0 +1,99 @@
+package overview
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A teller turns a series of readings into events.
+type teller struct {
+	genesis  *tampv1.Genesis
+	warnings []string
+	// By member and by shard, the last that was known. A member that is down or a shard with no leader changes neither.
+	started, leaders []uint64
+}
+
+func (t *teller) tell(reading *tampv1.Reading) (events []*tampv1.Event) {
+	add := func(kind tampv1.EventKind, text string) {
+		events = append(events, &tampv1.Event{UnixMs: reading.UnixMs, Kind: kind, Text: text})
+	}
+	now := reading.Standing
+	if !slices.Equal(t.warnings, now.Warnings) {
+		for _, warning := range missingFrom(now.Warnings, t.warnings) {
+			add(tampv1.EventKind_EVENT_KIND_ENDED, subjectOf(warning))
+		}
+		for _, warning := range missingFrom(t.warnings, now.Warnings) {
+			add(tampv1.EventKind_EVENT_KIND_WARNING, warning)
+		}
+		t.warnings = now.Warnings
+	}
+	for _, member := range changed(&t.started, now.StartedUnixMs) {
+		add(tampv1.EventKind_EVENT_KIND_CHANGE, t.name(uint64(member)+1)+" restarted.")
+	}
+	taken := map[uint64][]uint32{}
+	for _, shard := range changed(&t.leaders, now.Leaders) {
+		taken[now.Leaders[shard]] = append(taken[now.Leaders[shard]], shard)
+	}
+	for _, member := range t.genesis.Members {
+		if ids := taken[member.Id]; len(ids) > 0 {
+			add(tampv1.EventKind_EVENT_KIND_CHANGE, fmt.Sprintf("%s took the lead of %s.", member.Name, shards(ids)))
+		}
+	}
+	return events
+}
+
+func (t *teller) name(id uint64) string {
+	if id > uint64(len(t.genesis.Members)) {
+		return fmt.Sprint("Member ", id)
+	}
+	return t.genesis.Members[id-1].Name
+}
+
+// changed updates known with the values that are not 0, and returns the places where it had another.
+func changed(known *[]uint64, now []uint64) (places []uint32) {
+	for i, value := range now {
+		if i == len(*known) {
+			*known = append(*known, 0)
+		}
+		if value == 0 {
+			continue
+		}
+		if old := (*known)[i]; old != 0 && old != value {
+			places = append(places, uint32(i))
+		}
+		(*known)[i] = value
+	}
+	return places
+}
+
+// missingFrom returns the warnings about subjects that a list does not have.
+func missingFrom(list, warnings []string) []string {
+	subjects := make([]string, len(list))
+	for i, warning := range list {
+		subjects[i] = subjectOf(warning)
+	}
+	return slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return slices.Contains(subjects, subjectOf(warning)) })
+}
+
+var (
+	afterSubject = regexp.MustCompile(`[:;,.] |\.$`)
+	// A shard's number and a member's name are not quantities.
+	quantity = regexp.MustCompile(`\b\d[\d.]*(%| ?[KMGT]i?B| ?days?| ?hours?)`)
+)
+
+// subjectOf returns what stays the same while a warning lasts. Its counts and causes follow a colon or a full stop.
+func subjectOf(warning string) string {
+	if end := afterSubject.FindStringIndex(warning); end != nil {
+		warning = warning[:end[0]]
+	}
+	return strings.TrimSpace(quantity.ReplaceAllString(warning, "…"))
+}
+
+func sameStanding(a, b *tampv1.Standing) bool {
+	return slices.Equal(a.StartedUnixMs, b.StartedUnixMs) && slices.Equal(a.Leaders, b.Leaders) &&
+		(slices.Equal(a.Warnings, b.Warnings) || len(missingFrom(a.Warnings, b.Warnings))+len(missingFrom(b.Warnings, a.Warnings)) == 0)
+}
