@@ -91,6 +91,31 @@ func printBackupAge(g *grid, s *tampv1.ClusterStatus) {
 	}
 }
 
+// backupExpiry says when a backup that was made at some time will have expired, if backups keep to their schedule.
+func backupExpiry(made time.Time, settings *tampv1.Settings) string {
+	// In seconds, since a thousand backups a year apart would overflow a Duration.
+	life := int64(settings.GetBackupsKept()) * int64(settings.GetBackupEveryMs()) / 1000
+	if expiry := time.Unix(made.Unix()+life, 0); expiry.After(time.Now()) {
+		return "until about " + expiry.UTC().Format("2006-01-02 15:04 UTC")
+	}
+	return `past its time, because it was exported or restored from, or later ones are overdue; see "tamp backup list"`
+}
+
+// describeHold says until when backups keep the rows that have left a table.
+func describeHold(t *tampv1.Table, settings *tampv1.Settings) string {
+	return "a backup keeps removed and replaced rows in the store " + backupExpiry(time.UnixMilli(int64(t.GetHeldByBackupUnixMs())), settings)
+}
+
+// settingsOf returns the settings as some member has them, or nil.
+func settingsOf(s *tampv1.ClusterStatus) *tampv1.Settings {
+	for _, member := range s.GetMembers() {
+		if settings := member.GetStatus().GetSettings(); settings != nil {
+			return settings
+		}
+	}
+	return nil
+}
+
 type backupCreateCmd struct {
 	clusterFlag
 	Timeout time.Duration `default:"1h" help:"How long to wait. The backup goes on after that."`

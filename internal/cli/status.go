@@ -99,7 +99,7 @@ func askOverview(ctx context.Context, cl *client.Client, nodes addresses, table 
 func (c *statusCmd) print(w io.Writer, s *tampv1.ClusterStatus) error {
 	g := newGrid(w)
 	if c.Table != "" {
-		printDiagnosis(g, c.Table, s.Diagnosis)
+		printDiagnosis(g, c.Table, s.Diagnosis, settingsOf(s))
 	} else {
 		printMembers(g, s)
 		printTotals(g, s)
@@ -191,10 +191,13 @@ func printWorkers(g *grid, s *tampv1.ClusterStatus) {
 	}
 }
 
-func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis) {
+func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis, settings *tampv1.Settings) {
 	g.row("Table", name)
 	if t := d.GetTable(); t != nil {
 		g.row("Files", fmt.Sprintf("%s in %s, %v", count(t.Files), plural(t.Runs, "run"), byteSize(t.Bytes)))
+		if t.HeldByBackupUnixMs != 0 && settings != nil {
+			g.row("Backups", describeHold(t, settings))
+		}
 		g.row("Backlog", plural(t.BacklogRuns, "run"))
 		garbage := plural(t.GarbageFiles, "replaced file") + " not yet deleted"
 		if t.DeletingPaused {

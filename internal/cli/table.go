@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
@@ -157,7 +158,7 @@ func (c *tableShowCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		if c.Producer == "" {
-			return printTable(out, table, c.JSON)
+			return printTable(out, table, conn.node.Settings, c.JSON)
 		}
 		sequence, err := conn.Sequence(ctx, c.Table, c.Producer)
 		if err != nil {
@@ -166,11 +167,11 @@ func (c *tableShowCmd) Run(ctx context.Context, out *console) error {
 		if c.JSON {
 			return printJSON(out.stdout, &tampv1.GetTableResponse{Table: table, Sequence: sequence})
 		}
-		return printTable(out, table, false, "sequence", sequence)
+		return printTable(out, table, conn.node.Settings, false, "sequence", sequence)
 	})
 }
 
-func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) error {
+func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON bool, lastRow ...any) error {
 	if asJSON {
 		return printJSON(out.stdout, t)
 	}
@@ -185,6 +186,9 @@ func printTable(out *console, t *tampv1.Table, asJSON bool, lastRow ...any) erro
 	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
 	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
 	g.row("garbage", fmt.Sprintf("%s, %s held", plural(t.GarbageFiles, "file"), count(t.HeldFiles)))
+	if t.HeldByBackupUnixMs != 0 {
+		g.row("backups", describeHold(t, settings))
+	}
 	g.row("merging", switchWord(t.MergingPaused))
 	if t.Exported {
 		g.row("deleting", "paused, and exported")
@@ -238,7 +242,7 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		return printTable(out, table, c.JSON)
+		return printTable(out, table, conn.node.Settings, c.JSON)
 	})
 }
 
@@ -266,6 +270,9 @@ func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "Table %s is dropped.\n", printable(c.Table))
+		if table.Files > 0 && conn.hasStore() {
+			fmt.Fprintf(out.stdout, "Any backup that has it keeps its files (%s) in the store %s.\n", byteSize(table.Bytes), backupExpiry(time.Now(), conn.node.Settings))
+		}
 		return nil
 	})
 }

@@ -89,6 +89,8 @@ const (
 	BackupStep_KIND_FOLLOW BackupStep_Kind = 7
 	// To any: make garbage of some files that no hold names any more.
 	BackupStep_KIND_RELEASE BackupStep_Kind = 8
+	// To shard 0: a shard has data, so the first backup should not wait for the schedule.
+	BackupStep_KIND_FIRST_DATA BackupStep_Kind = 9
 )
 
 // Enum value maps for BackupStep_Kind.
@@ -103,6 +105,7 @@ var (
 		6: "KIND_FORGET",
 		7: "KIND_FOLLOW",
 		8: "KIND_RELEASE",
+		9: "KIND_FIRST_DATA",
 	}
 	BackupStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -114,6 +117,7 @@ var (
 		"KIND_FORGET":         6,
 		"KIND_FOLLOW":         7,
 		"KIND_RELEASE":        8,
+		"KIND_FIRST_DATA":     9,
 	}
 )
 
@@ -335,7 +339,7 @@ type BackupStep struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// For START_SCHEDULE and BEGIN.
+	// For START_SCHEDULE, FIRST_DATA and BEGIN.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	// For BEGIN.
 	Cluster uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -579,7 +583,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.tamp.wire.BackupStateR\x05state\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\x06R\arequest\x12!\n" +
 	"\flast_counter\x18\x05 \x01(\x04R\vlastCounter\x12\x12\n" +
-	"\x04open\x18\x06 \x03(\x04R\x04open\"\x95\x03\n" +
+	"\x04open\x18\x06 \x03(\x04R\x04open\"\xaa\x03\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x16\n" +
@@ -588,7 +592,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12+\n" +
-	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\"\xac\x01\n" +
+	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\"\xc1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +
@@ -599,7 +603,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vKIND_EXPIRE\x10\x05\x12\x0f\n" +
 	"\vKIND_FORGET\x10\x06\x12\x0f\n" +
 	"\vKIND_FOLLOW\x10\a\x12\x10\n" +
-	"\fKIND_RELEASE\x10\b\"L\n" +
+	"\fKIND_RELEASE\x10\b\x12\x13\n" +
+	"\x0fKIND_FIRST_DATA\x10\t\"L\n" +
 	"\bKeptRuns\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +

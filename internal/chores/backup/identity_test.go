@@ -3,6 +3,7 @@ package backup_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -102,4 +103,18 @@ func TestTheAPIRefusesAMoveToAStoreThatLacksAnything(t *testing.T) {
 	r.store = target
 	r.tamp("backup", "create")
 	r.await("a stamp in the new store", func() bool { return r.objectsUnder("tamp/stamps/") > 0 })
+}
+
+func TestCommandsSayUntilWhenBackupsKeepRemovedRows(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.write(r.createTables(2), 1)
+	r.tamp("backup", "create")
+	r.tamp("table", "drop-windows", "t0", "--no-partition", "--yes")
+	for _, args := range [][]string{{"table", "show", "t0"}, {"status", "t0"}, {"table", "drop", "t1", "--yes"}} {
+		_, when, _ := strings.Cut(r.tamp(args...), "until about ")
+		when, _, _ = strings.Cut(when, " UTC")
+		if expiry, err := time.Parse("2006-01-02 15:04", when); err != nil || time.Until(expiry).Round(time.Hour) != 24*time.Hour {
+			t.Errorf("tamp %v says %q", args, when)
+		}
+	}
 }

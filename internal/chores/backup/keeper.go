@@ -45,6 +45,8 @@ type keeper struct {
 	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
 	saved   uint64
 	savedAt time.Time
+	// Whether it has told shard 0 that there is data to back up.
+	announced bool
 }
 
 // A view is what a keeper takes from the catalog.
@@ -53,11 +55,12 @@ type view struct {
 	settings *tampv1.Settings
 	frozen   io.WriterTo
 	// stamped is set once a stamp has followed the newest backup, so a store that lacks that backup will be noticed.
-	stamped bool
+	stamped  bool
+	hasFiles bool
 }
 
 func (v *view) take(c *catalog.Catalog) {
-	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup()}
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup(), c.HasFiles()}
 }
 
 // NewRequest returns a number for a new request.
@@ -82,6 +85,7 @@ func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, che
 		all = append(all, chores.Chore{Name: name, Step: k.stepOf(do), Idle: rest})
 	}
 	add("saving a backup", k.savePart)
+	add("asking for the first backup", k.announceData)
 	add("releasing the files of old backups", k.release)
 	if id == catalog.BackupShard {
 		add("scheduling and expiring backups", (&registrar{keeper: k}).step)
@@ -178,6 +182,23 @@ func (k *keeper) store(ctx context.Context, v view, id ID) error {
 	if err == nil {
 		k.log.Debug("saved a part of a backup", "bytes", size, "took", k.since(start))
 	}
+	return err
+}
+
+// announceData brings a new cluster's first backup forward.
+func (k *keeper) announceData(ctx context.Context, v view) error {
+	if k.announced || v.Last != 0 || !v.hasFiles {
+		return nil
+	}
+	vault, err := k.open(v.settings)
+	if err != nil {
+		return err
+	}
+	now, err := vault.Now(ctx)
+	if err == nil {
+		_, err = k.logStep(ctx, catalog.BackupShard, &wire.BackupStep{Kind: wire.BackupStep_KIND_FIRST_DATA, WallMs: now.UnixMilli()})
+	}
+	k.announced = err == nil
 	return err
 }
 

@@ -244,3 +244,24 @@ func TestALeadersWrongClockNeitherFailsNorMisdatesBackups(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFirstBackupFollowsTheFirstDataAndATableSaysWhichHoldsItsRows(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		if time.Sleep(aWhile); c.status().BackupUnixMs != 0 {
+			t.Fatal("an empty cluster was backed up early")
+		}
+		c.ingest(2)
+		time.Sleep(6 * time.Minute)
+		first := c.status().BackupUnixMs
+		if c.merge(); first == 0 || c.info().HeldByBackupUnixMs != first {
+			t.Fatalf("the first backup is of %d, and the table is %v", first, c.info())
+		}
+		if time.Sleep(aWhile); c.status().BackupUnixMs != first {
+			t.Error("the second backup did not wait for the schedule")
+		}
+		c.backUp()
+		if time.Sleep(time.Minute); c.info().HeldByBackupUnixMs != 0 {
+			t.Errorf("the table is %v", c.info())
+		}
+	})
+}

@@ -16,7 +16,9 @@ const (
 	BackupShard = 0
 
 	minBackupEveryMs = 1000
-	maxBackupsKept   = 1000
+	// A backup holds every file that it names, so the first one leaves time for the first files to be merged.
+	firstBackupAfterMs = 5 * 60_000
+	maxBackupsKept     = 1000
 	// The rest is room for backups that are inherited, restored from or being deleted.
 	maxBackupHolds = 2 * maxBackupsKept
 )
@@ -31,6 +33,9 @@ type backups struct {
 
 // Backups returns the shard's part in backups. It never changes.
 func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
+
+// HasFiles reports whether any table has a live file.
+func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
 
 // FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it.
 func (c *Catalog) FrozenForBackup() io.WriterTo { return c.backups.frozen }
@@ -90,6 +95,10 @@ func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
 	switch i, found := findHold(b.Holds, step.Number); {
 	case step.Kind == wire.BackupStep_KIND_START_SCHEDULE:
 		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
+	case step.Kind == wire.BackupStep_KIND_FIRST_DATA:
+		if b.Last == 0 {
+			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.settings.GetBackupEveryMs()))
+		}
 	case step.Kind == wire.BackupStep_KIND_FOLLOW:
 		c.followRegister(step)
 	case step.Kind == wire.BackupStep_KIND_RELEASE:

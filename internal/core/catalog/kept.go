@@ -60,6 +60,14 @@ func (t *tableState) keptFiles(yield func(origin, string) bool) {
 	}
 }
 
+// newestKeepingBackup returns the number of the newest backup that names a file which has left the table, or 0.
+func (t *tableState) newestKeepingBackup() uint64 {
+	if len(t.kept) == 0 {
+		return 0
+	}
+	return t.kept[len(t.kept)-1].last
+}
+
 // Known yields the path of every file that is live, kept for a backup or waiting as garbage.
 func (t *tableState) Known(yield func(string) bool) {
 	for from, name := range t.known {

@@ -119,7 +119,8 @@ func (t *tableState) Info() *tampv1.Table {
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
-		Importing: t.importing, UnneededFiles: t.unneeded.files,
+		HeldByBackupUnixMs: t.newestKeepingBackup(),
+		Importing:          t.importing, UnneededFiles: t.unneeded.files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
 	}
 }

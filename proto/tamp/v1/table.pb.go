@@ -346,6 +346,9 @@ type Table struct {
 	Importing bool `protobuf:"varint,20,opt,name=importing,proto3" json:"importing,omitempty"`
 	// Imported objects that the table no longer needs. They stay until an operator releases them.
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
+	// When the newest backup that holds files which have left the table was made, in Unix ms. 0 if none does.
+	// Their rows stay in the store until that backup has expired.
+	HeldByBackupUnixMs uint64 `protobuf:"varint,100,opt,name=held_by_backup_unix_ms,json=heldByBackupUnixMs,proto3" json:"held_by_backup_unix_ms,omitempty"`
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
@@ -494,6 +497,13 @@ func (x *Table) GetImporting() bool {
 func (x *Table) GetUnneededFiles() uint64 {
 	if x != nil {
 		return x.UnneededFiles
+	}
+	return 0
+}
+
+func (x *Table) GetHeldByBackupUnixMs() uint64 {
+	if x != nil {
+		return x.HeldByBackupUnixMs
 	}
 	return 0
 }
@@ -1163,7 +1173,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xca\x04\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\"\xfe\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1182,7 +1192,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12\x1c\n" +
 	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
-	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x120\n" +
+	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x122\n" +
+	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\"|\n" +

@@ -200,6 +200,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldByBackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldByBackupUnixMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UntimedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedRuns))
 		i--
@@ -986,6 +993,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.UntimedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedRuns))
+	}
+	if m.HeldByBackupUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldByBackupUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2038,6 +2048,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntimedRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByBackupUnixMs", wireType)
+			}
+			m.HeldByBackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldByBackupUnixMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
