@@ -108,7 +108,7 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 		return nil, errors.New("two members cannot survive the loss of either; give 1, 3 or 5, or ask for 1 replica")
 	}
 	genesis := &tampv1.Genesis{
-		ClusterId: randomID(), Incarnation: uint32(randomID()),
+		ClusterId: randomID(), Incarnation: uint32(randomID()), IncarnationPerShard: true,
 		Shards: cmp.Or(o.Shards, uint32(n)), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
 		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials,
 	}

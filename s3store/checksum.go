@@ -8,6 +8,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"hash/crc64"
+	"maps"
 	"net/http"
 	"strings"
 )
@@ -46,9 +47,7 @@ func encodeMD5(body []byte) string {
 // sendBody makes one try at a PUT, with the checksums that the server is known to check. It returns the answer's headers.
 func (s *Store) sendBody(ctx context.Context, r request, mode int32) (answered http.Header, err error) {
 	header := http.Header{"Content-Type": {contentType}}
-	for name, value := range r.header {
-		header[name] = value
-	}
+	maps.Copy(header, r.header)
 	if mode != sendMD5 {
 		header[crcHeader] = []string{encodeCRC(crc32.Checksum(r.body, castagnoli))}
 	}

@@ -91,7 +91,7 @@ func (c *Claims) Needed(ctx context.Context, fresh bool) (func(path string) erro
 	c.last.Store(now)
 
 	shared := slices.ContainsFunc(holds, func(h *wire.BackupHold) bool { return h.Cluster != c.genesis.GetClusterId() })
-	own := incarnations[max(0, slices.Index(incarnations, c.genesis.GetIncarnation())):]
+	own := incarnations[max(0, slices.Index(incarnations, catalog.FirstIncarnation(c.genesis, c.id))):]
 	return func(path string) error {
 		if shared {
 			if name, ok := catalog.ParsePath(settings.GetRoot(), path); !ok || !slices.Contains(own, name.Incarnation) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -116,5 +117,23 @@ func TestCommandsSayUntilWhenBackupsKeepRemovedRows(t *testing.T) {
 		if expiry, err := time.Parse("2006-01-02 15:04", when); err != nil || time.Until(expiry).Round(time.Hour) != 24*time.Hour {
 			t.Errorf("tamp %v says %q", args, when)
 		}
+	}
+}
+
+// A sweep for orphans lists a shard's whole folder.
+func TestEachShardHasAFolderOfItsOwn(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 3})
+	r.write(r.createTables(12), 1)
+	owners := map[uint32]uint32{}
+	for _, path := range r.stored() {
+		name, _ := catalog.ParsePath("tamp", path)
+		shard := catalog.ShardOfTableID(name.Table)
+		if owner, taken := owners[name.Incarnation]; taken && owner != shard {
+			t.Fatalf("%s, of shard %d, is in the folder of shard %d", path, shard, owner)
+		}
+		owners[name.Incarnation] = shard
+	}
+	if len(owners) != 3 {
+		t.Errorf("the folders are %v", owners)
 	}
 }

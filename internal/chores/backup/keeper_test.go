@@ -163,7 +163,7 @@ func TestADeposedLeaderRevivesNoBackupThatHasEnded(t *testing.T) {
 	ctx, stop := context.WithCancel(r.ctx)
 	var keeper sync.WaitGroup
 	runner := chores.Runner{Env: chores.Machine{}, Shard: shard, Log: slog.New(slog.DiscardHandler)}
-	ownStore, open := func(context.Context) error { return nil }, func(*tampv1.Settings) (*backup.Vault, error) { return r.vault, nil }
+	ownStore, open := func(context.Context) error { return nil }, func(*tampv1.Settings) (*backup.Vault, error) { return backup.Open(r.Settings) }
 	keeper.Go(func() {
 		runner.RepeatAll(ctx, backup.Chores(runner.Env, genesis, 0, shard, ownStore, open, runner.Log))
 	})

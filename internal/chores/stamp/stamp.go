@@ -98,14 +98,10 @@ func (v *view) take(c *catalog.Catalog) {
 	}
 }
 
-// A Trouble says why the store is not taken for the shard's own.
-type Trouble string
-
-func (t Trouble) Error() string { return string(t) }
-
-const (
-	missingStamp Trouble = "the store lacks the last stamp that was written to it, so it is empty, rolled back or another one"
-	foreignStamp Trouble = "the store has a stamp that this cluster did not write, so a copy of the cluster is running or has run"
+// These say why the store is not taken for the shard's own.
+var (
+	errMissing = errors.New("the store lacks the last stamp that was written to it, so it is empty, rolled back or another one")
+	errForeign = errors.New("the store has a stamp that this cluster did not write, so a copy of the cluster is running or has run")
 )
 
 // A stamp is wire.Stamp in a form that can be compared. The zero stamp is none.
@@ -137,36 +133,36 @@ func (s *Stamper) list(ctx context.Context, v view) (found []stamp, err error) {
 	return found, err
 }
 
-// judge compares a listing with what the log says. It returns "" if the store is the shard's own.
-func (v view) judge(found []stamp) Trouble {
+// judge compares a listing with what the log says. It returns nil if the store is the shard's own.
+func (v view) judge(found []stamp) error {
 	written, named := stampOf(v.stamps.GetWritten()), stampOf(v.stamps.GetNamed())
 	switch {
 	case v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted():
-		return ""
+		return nil
 	case v.lostHistory:
 		// Later stamps are those of the lost history, which may have removed this one.
 		if written.counter > 0 && !slices.ContainsFunc(found, func(s stamp) bool { return s.counter >= written.counter }) {
-			return missingStamp
+			return errMissing
 		}
-		return ""
+		return nil
 	}
 	oldest := written.counter
 	if oldest == 0 {
 		oldest = named.counter
 	}
 	if slices.ContainsFunc(found, func(s stamp) bool { return s.counter >= oldest && s != written && s != named }) {
-		return foreignStamp
+		return errForeign
 	}
 	if written.counter > 0 && !slices.Contains(found, written) {
-		return missingStamp
+		return errMissing
 	}
-	return ""
+	return nil
 }
 
 // errMoving means that stamps were written all the while, so that no listing could be judged.
 var errMoving = errors.New("the stamps kept changing while they were listed")
 
-// Check fails unless the store is up, and nothing shows that it is not the shard's own. A Trouble is also logged, for status.
+// Check fails unless the store is up, and nothing shows that it is not the shard's own. It also logs any such sign, for status.
 func (s *Stamper) Check(ctx context.Context) error {
 	var v view
 	if err := s.shard.Inspect(ctx, v.take); err != nil {
@@ -185,7 +181,7 @@ func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
 	for range maxLooks {
 		found, err := s.list(ctx, v)
 		trouble := v.judge(found)
-		if err != nil || trouble == "" {
+		if err != nil || trouble == nil {
 			return v, found, err
 		}
 		before := v
@@ -196,9 +192,9 @@ func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
 		if v.stamps != before.stamps || v.settings != before.settings || v.incarnation != before.incarnation {
 			continue
 		}
-		if string(trouble) != v.stamps.GetTrouble() {
+		if trouble.Error() != v.stamps.GetTrouble() {
 			s.log.Error("deleting nothing from the store", "cause", trouble)
-			err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: v.stamps.GetWritten(), Trouble: string(trouble)})
+			err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: v.stamps.GetWritten(), Trouble: trouble.Error()})
 		}
 		return v, nil, errors.Join(trouble, err)
 	}

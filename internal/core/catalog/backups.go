@@ -218,7 +218,8 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 // Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
 // that backup's own among them, so the new cluster does not break the backups that it descends from.
 func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
-	if slices.Contains(c.incarnations, genesis.GetIncarnation()) {
+	incarnation := FirstIncarnation(genesis, c.shard)
+	if slices.Contains(c.incarnations, incarnation) {
 		return errors.New("the new incarnation is one that the old cluster had; init again with another")
 	}
 	settings := overlay(c.settings, genesis.GetSettings())
@@ -227,7 +228,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	// Stamps are kept under the id of the cluster, which is a new one.
 	c.settings, c.stamps = settings, nil
-	c.reincarnate(&wire.Reincarnate{Incarnation: genesis.GetIncarnation()})
+	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
 	for _, old := range c.credentials.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {
 			c.revokeCredential(old.Name)

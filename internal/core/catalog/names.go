@@ -39,12 +39,20 @@ func (f folder) appendPrefix(b []byte, o origin) []byte {
 	return append(strconv.AppendUint(f.appendFolder(b, o.incarnation), o.counter, 10), '-')
 }
 
+// FirstIncarnation returns the incarnation with which a shard starts in a cluster.
+func FirstIncarnation(genesis *tampv1.Genesis, shard uint32) uint32 {
+	if genesis.GetIncarnationPerShard() {
+		return genesis.GetIncarnation() + shard
+	}
+	return genesis.GetIncarnation()
+}
+
 // Prefix returns the start of every path that a lease may write.
 func Prefix(root string, table uint64, token *tampv1.Token) string {
 	return folder{root, table}.path(origin{token.GetIncarnation(), token.GetCounter()}, "")
 }
 
-// Folder returns the start of every path of the current incarnation, of any shard.
+// Folder returns the start of every path of the current incarnation. Other shards may have the same one.
 func (c *Catalog) Folder() string {
 	return string(appendIncarnationFolder(nil, c.settings.GetRoot(), c.Incarnation()))
 }

@@ -31,7 +31,7 @@ type State struct {
 
 // NewState returns the state before a shard's first entry.
 func NewState(genesis *tampv1.Genesis, shard uint32) *State {
-	s := stateOf(catalog.New(shard, genesis.GetIncarnation(), genesis.GetSettings()))
+	s := stateOf(catalog.New(shard, catalog.FirstIncarnation(genesis, shard), genesis.GetSettings()))
 	s.genesis = genesis
 	return s
 }
@@ -76,7 +76,7 @@ func (s *State) levelZero() *level0.Catalog {
 	if s.old != nil {
 		return s.old
 	}
-	return level0.New(s.catalog.Shard(), s.genesis.GetIncarnation(), s.genesis.GetSettings())
+	return level0.New(s.catalog.Shard(), s.catalog.Incarnation(), s.genesis.GetSettings())
 }
 
 // Current returns a catalog that holds everything applied. At level 0 that may cost a conversion of the whole state.

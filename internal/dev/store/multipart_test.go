@@ -127,7 +127,7 @@ func TestAChunkedPutGetsOneAnswer(t *testing.T) {
 			t.Fatal(err)
 		}
 		text, _ := io.ReadAll(answer.Body)
-		answer.Body.Close()
+		_ = answer.Body.Close()
 		if answer.StatusCode != http.StatusOK || answer.Close {
 			t.Fatalf("request %d got %s: %s", i, answer.Status, text)
 		}

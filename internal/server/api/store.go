@@ -177,14 +177,14 @@ func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings) (string,
 // liveFiles returns the size of every live file in a shard, by path.
 func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint64, error) {
 	sizes := map[string]uint64{}
-	addListed := func(part *tampv1.Listing) error {
+	listing := read[tampv1.Listing]{method: tampv1.Tamp_ListFiles_FullMethodName, send: func(part *tampv1.Listing) error {
 		for _, run := range part.GetRuns() {
 			for _, f := range run.GetFiles() {
 				sizes[f.GetPath()] = f.GetBytes()
 			}
 		}
 		return nil
-	}
+	}}
 	err := read[tampv1.ListTablesResponse]{
 		method: tampv1.Tamp_ListTables_FullMethodName, request: &tampv1.ListTablesRequest{},
 		local: func(uint32) error {
@@ -204,7 +204,7 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint6
 		send: func(part *tampv1.ListTablesResponse) error {
 			for _, table := range part.GetTables() {
 				name := table.GetSpec().GetName()
-				listing := read[tampv1.Listing]{method: tampv1.Tamp_ListFiles_FullMethodName, request: &tampv1.ListFilesRequest{Table: name}, send: addListed}
+				listing.request = &tampv1.ListFilesRequest{Table: name}
 				if err := listing.ofTable(ctx, s, name); err != nil && status.Code(err) != codes.NotFound {
 					return err
 				}

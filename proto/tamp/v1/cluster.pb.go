@@ -506,8 +506,11 @@ type Genesis struct {
 	RestoredFrom string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// Leaves the backup's credentials valid. Otherwise all are revoked, since some may have been after it was made.
 	KeepCredentials bool `protobuf:"varint,51,opt,name=keep_credentials,json=keepCredentials,proto3" json:"keep_credentials,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Each shard adds its number to the first incarnation, and so has a folder of its own in the store. Without this,
+	// each shard's sweep for orphans must list the others' objects too.
+	IncarnationPerShard bool `protobuf:"varint,100,opt,name=incarnation_per_shard,json=incarnationPerShard,proto3" json:"incarnation_per_shard,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -592,6 +595,13 @@ func (x *Genesis) GetRestoredFrom() string {
 func (x *Genesis) GetKeepCredentials() bool {
 	if x != nil {
 		return x.KeepCredentials
+	}
+	return false
+}
+
+func (x *Genesis) GetIncarnationPerShard() bool {
+	if x != nil {
+		return x.IncarnationPerShard
 	}
 	return false
 }
@@ -2030,7 +2040,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xa8\x02\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xdc\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -2040,7 +2050,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
-	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\"\xea\r\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
+	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xea\r\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +

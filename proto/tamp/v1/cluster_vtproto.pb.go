@@ -327,6 +327,18 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncarnationPerShard {
+		i--
+		if m.IncarnationPerShard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeepCredentials {
 		i--
 		if m.KeepCredentials {
@@ -1858,6 +1870,9 @@ func (m *Genesis) SizeVT() (n int) {
 	if m.KeepCredentials {
 		n += 3
 	}
+	if m.IncarnationPerShard {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3370,6 +3385,26 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepCredentials = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncarnationPerShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncarnationPerShard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
