@@ -47,16 +47,19 @@ func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableReque
 		request = proto.CloneOf(request)
 		request.Id, request.Revision = table.GetId(), table.GetRevision()
 	}
+	defer c.blocks.forget(request.GetTable())
 	return change(ctx, c, tampv1.TampClient.AlterTable, request)
 }
 
 // DropTable drops the table with this name and id. It is refused while the table's deleting is paused.
 func (c *Client) DropTable(ctx context.Context, table string, id uint64) error {
+	defer c.blocks.forget(table)
 	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id})
 }
 
 // DropEmptyTable is DropTable for a table that has no files. If it has any, the call is a conflict.
 func (c *Client) DropEmptyTable(ctx context.Context, table string, id uint64) error {
+	defer c.blocks.forget(table)
 	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id, IfEmpty: true})
 }
 
@@ -115,6 +118,9 @@ func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tam
 		}
 		settings = proto.CloneOf(settings)
 		settings.Revision = seen.GetRevision()
+	}
+	if settings.SizeVT() > 0 {
+		defer c.blocks.forgetAll()
 	}
 	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
 }

@@ -9,6 +9,7 @@ import (
 // Import adds one batch of existing objects to a table, and pauses its merging. Repeating it is safe.
 // "tamp import" does this for a whole manifest.
 func (c *Client) Import(ctx context.Context, request *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	defer c.blocks.forget(request.GetTable())
 	return change(ctx, c, tampv1.TampClient.Import, request)
 }
 

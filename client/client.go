@@ -79,6 +79,10 @@ type Client struct {
 	firstStore atomic.Pointer[tampv1.Store]
 	session    *session
 	renewer    *renewer
+	blocks     *blocks
+	spareCalls sync.Pool
+	waits      sharedContexts
+	started    time.Time
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelCauseFunc
@@ -108,7 +112,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, membership: membership{surveying: make(chan struct{}, 1)}}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.session = newSession(c)
-	c.renewer = &renewer{session: c.session, leases: map[*Lease]struct{}{}}
+	c.renewer, c.blocks, c.started = &renewer{client: c}, &blocks{client: c}, time.Now()
 	for _, address := range config.order() {
 		n, err := config.dial(address)
 		if err != nil {
@@ -124,12 +128,16 @@ func (c *Client) Close() error {
 	c.stop(ErrClosed)
 	c.session.close()
 	c.background.Wait()
-	c.renewer.close()
+	c.blocks.close()
+	c.waits.close()
 	for _, n := range c.nodes {
 		_ = n.conn.Close() // It fails only when closed twice.
 	}
 	return nil
 }
+
+// now is the time since the client was made. It is cheaper to read than the wall clock.
+func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 // Door returns the address of the node that carries the session, or "" if none does just now.
 func (c *Client) Door() string { return c.session.door() }
@@ -212,12 +220,6 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
-}
-
-// throttleWait adds up to a half to the time asked for, so that those refused together do not return together.
-func throttleWait(refusal *tampv1.Refusal) time.Duration {
-	wait := time.Duration(min(max(refusal.GetRetryAfterMs(), 10), 60_000)) * time.Millisecond
-	return wait + rand.N(wait/2)
 }
 
 func randomID() uint64 { return rand.Uint64() | 1 }

@@ -8,16 +8,22 @@ import (
 
 // Ingest is the right to add files to one table, once. Upload them to keys from [Lease.Path], then commit.
 // Never delete them, even after an error: Tamp collects whatever did not commit.
-type Ingest struct{ *Lease }
+type Ingest struct {
+	*Lease
+	// table is what the client remembered of the table, if the token is from a block.
+	table *knownTable
+}
 
 // BeginIngest takes an ingest lease. It waits while the table or the cluster is throttling.
 // ctx bounds only that wait. Close the ingest when done.
+//
+// For a table that the client has written before, it usually makes no call. If the table is dropped or its format
+// options change at that very moment, the commit is late, as it is after any lost lease.
 func (c *Client) BeginIngest(ctx context.Context, table string) (*Ingest, error) {
-	lease, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}})
-	if err != nil {
-		return nil, err
+	if ctx.Err() != nil {
+		return nil, unknownError(ctx.Err(), nil)
 	}
-	return &Ingest{lease}, nil
+	return c.blocks.begin(ctx, table)
 }
 
 // Commit adds runs, oldest first, and returns the first version of the table that has them.
@@ -43,11 +49,21 @@ func (in *Ingest) commit(ctx context.Context, request *tampv1.CommitRequest) (ve
 	if err := in.checkStore(); err != nil {
 		return 0, err
 	}
-	answer, err := in.client.insist(ctx, commitCall(request))
-	if err == nil {
-		err = commitError(answer)
-	}
+	b := in.client.newBlockingCall()
+	b.encodeCommit(request)
+	answer, err := in.client.awaitPatiently(ctx, b)
 	if err != nil {
+		return 0, err
+	}
+	return in.settle(answer)
+}
+
+// settle acts on the answer to a commit.
+func (in *Ingest) settle(answer *tampv1.Answer) (version uint64, err error) {
+	if in.table != nil {
+		in.client.blocks.heed(in.table, answer.GetVerdict())
+	}
+	if err := commitError(answer); err != nil {
 		return 0, err
 	}
 	in.drop(nil)

@@ -22,8 +22,8 @@ type Snapshot struct {
 // Snapshot pins a table and lists it. ctx bounds only that. Close the snapshot when done.
 func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
 	for {
-		pin, err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}})
-		if err != nil {
+		pin := &Lease{}
+		if err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}}, pin); err != nil {
 			return nil, err
 		}
 		listing, err := c.List(ctx, request)

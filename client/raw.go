@@ -14,7 +14,7 @@ import (
 func (c *Client) Send(answered func(*tampv1.Call, *tampv1.Answer), calls ...*tampv1.Call) {
 	asked := make([]*call, len(calls))
 	for i, request := range calls {
-		asked[i] = &call{request: request, answered: func(answer *tampv1.Answer) { answered(request, answer) }}
+		asked[i] = newCall(request, func(answer *tampv1.Answer) { answered(request, answer) })
 	}
 	c.session.ask(asked...)
 }
@@ -22,7 +22,9 @@ func (c *Client) Send(answered func(*tampv1.Call, *tampv1.Answer), calls ...*tam
 // Do is [Client.Send] for one call, and waits for its answer. Its only error is [ErrUnknown].
 // A poll that is given up is declined.
 func (c *Client) Do(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
-	return c.await(ctx, &call{request: request})
+	b := c.newBlockingCall()
+	b.encode(request)
+	return c.await(ctx, b)
 }
 
 // Poll waits for a job. It returns nil if the request's wait ends first. The caller renews the lease.
@@ -54,53 +56,43 @@ func (c *Client) Release(ctx context.Context, request *tampv1.ReleaseRequest) (*
 
 // insist waits out throttling, and turns any other refusal into an error.
 func (c *Client) insist(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
-	answer, err := c.await(ctx, &call{request: request, patient: true})
+	b := c.newBlockingCall()
+	b.encode(request)
+	return c.awaitPatiently(ctx, b)
+}
+
+func (c *Client) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
+	b.patient = true
+	answer, err := c.await(ctx, b)
 	if err != nil {
 		return nil, err
 	}
 	return answer, answerError(answer)
 }
 
-func (c *Client) await(ctx context.Context, asked *call) (*tampv1.Answer, error) {
+// await asks a call and waits for its answer. It takes the call over.
+func (c *Client) await(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, unknownError(ctx.Err(), nil)
 	}
-	answers := make(chan *tampv1.Answer, 1)
-	asked.answered = c.session.handTo(answers)
-	c.session.ask(asked)
+	c.session.ask(&b.call)
 	var answer *tampv1.Answer
 	select {
-	case answer = <-answers:
-	case <-ctx.Done():
-		if c.session.cancel(asked, ignore) {
-			return nil, c.session.cancelledError(asked, ctx.Err())
+	case answer = <-b.answers:
+	case <-c.waits.done(ctx):
+		if c.session.cancel(&b.call, ignore) {
+			return nil, c.session.cancelledError(&b.call, ctx.Err())
 		}
-		answer = <-answers
+		answer = <-b.answers
 	}
-	c.session.woke()
 	if answer == nil {
 		return nil, answerError(nil)
 	}
-	if refusal := answer.GetRefusal(); refusal != nil && asked.request.GetCommit() != nil && asked.resends > 0 {
-		if err := doubtful(refusal); err != nil {
-			return nil, err
-		}
+	if err := b.doubt(answer); err != nil {
+		return nil, err
+	}
+	if answer.GetRefusal() == nil {
+		c.recycle(b)
 	}
 	return answer, nil
-}
-
-func pollCall(request *tampv1.PollRequest) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}
-}
-
-func commitCall(request *tampv1.CommitRequest) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_Commit{Commit: request}}
-}
-
-func renewCall(request *tampv1.RenewRequest) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_Renew{Renew: request}}
-}
-
-func releaseCall(request *tampv1.ReleaseRequest) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_Release{Release: request}}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -19,37 +18,18 @@ const (
 	maxResendAfter = 16 * time.Second
 	// When many calls are overdue the cluster is slow, and a copy of each would make it slower.
 	maxCopiesPerTick = 2
-	// A short wait doubles each time that a call is throttled again, since refusing takes the leader's time too.
-	maxThrottleDoublings = 3
 	// A poll counts as lost this long after its wait should have ended.
 	pollGrace       = 2 * time.Second
 	defaultPollWait = 30 * time.Second
 	maxPollWait     = time.Minute
 )
 
-// A call is one request, from when it is asked until it is answered or given up, however often it is sent.
-type call struct {
-	request *tampv1.Call
-	// answered runs once, with no lock held, unless cancel returns true. It gets nil if the client is closed.
-	answered func(*tampv1.Answer)
-	// A patient call waits out throttling, and a patient poll lasts until it gets a job.
-	patient bool
-	asked   time.Time // Set only for an observer.
-
-	// The rest is guarded by session.mu.
-	over bool
-	// id is that of its latest copy on the present stream, or 0 if it is waiting to be sent.
-	id      uint64
-	resends int
-	// throttled is the last refusal that it waited out.
-	throttled *tampv1.Refusal
-	throttles int
-}
-
 // A sending is one copy of a call on one stream.
 type sending struct {
 	call *call
-	wire *tampv1.Call
+	id   uint64
+	// observed is the copy as a message, if there is an observer.
+	observed *tampv1.Call
 	// owedBytes is 0 for a poll or a renewal, which do not count as owed.
 	owedBytes int
 	// lostAt is a reading of session.talked. Until then, a tick need not follow any pointer of this copy.
@@ -63,9 +43,6 @@ type sending struct {
 type session struct {
 	client *Client
 	wake   chan struct{} // Tells the sender that there is work.
-	// waking counts goroutines that have been given an answer and have not run yet. The sender is woken by
-	// the last of them, so that what they ask next shares a frame. It waits for the scheduler, never for a merge.
-	waking atomic.Int64
 
 	mu      sync.Mutex
 	started bool
@@ -78,26 +55,26 @@ type session struct {
 	renewals []*call
 	owed     struct{ calls, bytes int }
 	sent     map[uint64]sending
-	resting  map[*call]time.Time // Throttled calls, and when each may go again.
-	trouble  error               // Why the last stream ended, until a node serves again.
+	resting  restingCalls
+	trouble  error // Why the last stream ended, until a node serves again.
 }
 
 func newSession(c *Client) *session {
-	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}, resting: map[*call]time.Time{}}
+	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}}
 }
 
 // ask queues calls, which then leave in one frame unless they are large.
 func (s *session) ask(calls ...*call) {
-	if s.client.config.Observe != nil {
-		now := time.Now()
-		for _, c := range calls {
-			c.asked = now
+	for _, c := range calls {
+		if c.tooLarge {
+			c.over = true
+			c.answered(c.sizeRefusal())
 		}
 	}
 	s.mu.Lock()
 	if s.closed {
 		s.mu.Unlock()
-		finish(calls, nil)
+		finish(slices.DeleteFunc(slices.Clone(calls), isOver), nil)
 		return
 	}
 	if !s.started {
@@ -110,31 +87,28 @@ func (s *session) ask(calls ...*call) {
 }
 
 func (s *session) push(calls ...*call) {
+	idle := len(s.queue) == 0
 	for _, c := range calls {
-		if c.request.GetRenew() != nil {
-			s.renewals = append(s.renewals, c)
+		s.noteAsked(c)
+		if c.kind == renewKind {
+			s.renewals, idle = append(s.renewals, c), true
 		} else {
 			s.queue = append(s.queue, c)
 		}
 	}
-	if s.waking.Load() == 0 || len(s.queue) >= fullFrameCalls {
+	// Whoever leaves calls in the queue sees to it that the sender comes back for them.
+	if idle {
 		s.signal()
 	}
 }
 
-// handTo returns a callback that passes an answer to a goroutine, which must call woke once it has it.
-func (s *session) handTo(answers chan<- *tampv1.Answer) func(*tampv1.Answer) {
-	return func(answer *tampv1.Answer) {
-		s.waking.Add(1)
-		answers <- answer
+func (s *session) noteAsked(c *call) {
+	if s.client.config.Observe != nil && c.asked.IsZero() {
+		c.asked = time.Now()
 	}
 }
 
-func (s *session) woke() {
-	if s.waking.Add(-1) == 0 {
-		s.signal()
-	}
-}
+func isOver(c *call) bool { return c.over }
 
 func (s *session) signal() { signal(s.wake) }
 
@@ -144,10 +118,9 @@ func (s *session) cancel(c *call, declined func(*tampv1.Answer)) bool {
 	s.mu.Lock()
 	cancelled := !c.over
 	c.over = true
-	delete(s.resting, c)
-	if cancelled && c.id != 0 && c.request.GetPoll() != nil {
+	if cancelled && c.id != 0 && c.kind == pollKind {
 		delete(s.sent, c.id)
-		s.push(declineCall(s.stream.nonce, []uint64{c.id}, declined))
+		s.push(newPatientCall(declineCall(s.stream.nonce, []uint64{c.id}), declined))
 		s.mu.Unlock()
 		return true
 	}
@@ -185,12 +158,13 @@ func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival
 	}
 	for _, answer := range answers {
 		sent, known := s.sent[answer.GetId()]
-		s.forget(answer.GetId(), sent)
+		s.forget(sent)
 		final := known && !sent.call.over && !s.retry(sent.call, answer)
 		if final {
 			sent.call.over = true
+			s.resting.settled(sent.call)
 		} else if token := answer.GetLease().GetToken(); token != nil {
-			s.push(&call{request: releaseCall(&tampv1.ReleaseRequest{Token: token}), answered: ignore})
+			s.push(newCall(releaseCall(&tampv1.ReleaseRequest{Token: token}), ignore))
 		}
 		if known {
 			arrivals = append(arrivals, arrival{sent, answer, final})
@@ -211,13 +185,7 @@ func (s *session) retry(c *call, answer *tampv1.Answer) bool {
 	}
 	c.id = 0
 	if throttled {
-		c.throttled = answer.GetRefusal()
-		wait := throttleWait(c.throttled)
-		if wait < time.Second {
-			wait <<= min(c.throttles, maxThrottleDoublings)
-		}
-		c.throttles++
-		s.resting[c] = time.Now().Add(wait)
+		s.resting.add(c, answer.GetRefusal(), time.Now())
 	} else {
 		s.push(c)
 	}
@@ -228,12 +196,8 @@ func (s *session) retry(c *call, answer *tampv1.Answer) bool {
 func (s *session) age(st *stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	for c, until := range s.resting {
-		if now.After(until) {
-			delete(s.resting, c)
-			s.push(c)
-		}
+	if rested := s.resting.wake(time.Now()); len(rested) > 0 {
+		s.push(rested...)
 	}
 	var lost []uint64
 	copies := 0
@@ -244,10 +208,10 @@ func (s *session) age(st *stream) {
 		case c.over:
 			// Kept for a while, so that an observer sees what became of it.
 			if s.talked > sent.lostAt+2*maxResendAfter {
-				s.forget(id, sent)
+				s.forget(sent)
 			}
 		case c.id != id:
-		case c.request.GetPoll() != nil:
+		case c.kind == pollKind:
 			lost = append(lost, id)
 		case copies < maxCopiesPerTick:
 			copies++
@@ -255,17 +219,6 @@ func (s *session) age(st *stream) {
 		}
 	}
 	s.requeue(st, lost)
-}
-
-func (c *call) allowance() time.Duration {
-	poll := c.request.GetPoll()
-	switch {
-	case poll == nil:
-		return min(resendAfter<<min(c.resends, 8), maxResendAfter)
-	case poll.GetWaitMs() == 0:
-		return defaultPollWait + pollGrace
-	}
-	return time.Duration(min(poll.GetWaitMs(), uint64(maxPollWait.Milliseconds())))*time.Millisecond + pollGrace
 }
 
 // requeue puts the calls with these ids at the head of the queue, in their first order, behind declines of
@@ -279,20 +232,20 @@ func (s *session) requeue(st *stream, ids []uint64) {
 	var declines, again []*call
 	for _, id := range ids {
 		c := s.sent[id].call
-		if c.request.GetPoll() != nil {
+		if c.kind == pollKind {
 			polls = append(polls, id)
 			delete(s.sent, id)
 		}
 		c.id = 0
 		c.resends++
-		if c.request.GetRenew() != nil {
+		if c.kind == renewKind {
 			s.renewals = append(s.renewals, c)
 		} else {
 			again = append(again, c)
 		}
 	}
 	for chunk := range slices.Chunk(polls, maxDeclined) {
-		declines = append(declines, declineCall(st.nonce, chunk, ignore))
+		declines = append(declines, newPatientCall(declineCall(st.nonce, chunk), ignore))
 	}
 	s.queue = slices.Concat(declines, again, s.queue)
 	s.signal()
@@ -321,8 +274,7 @@ func (s *session) detach(st *stream, why error) {
 	clear(s.sent)
 	s.owed.calls, s.owed.bytes = 0, 0
 	// Calls that were given up must not pile up while no node takes the queue.
-	over := func(c *call) bool { return c.over }
-	s.queue, s.renewals = slices.DeleteFunc(s.queue, over), slices.DeleteFunc(s.renewals, over)
+	s.queue, s.renewals = slices.DeleteFunc(s.queue, isOver), slices.DeleteFunc(s.renewals, isOver)
 }
 
 func (s *session) setTrouble(err error) {
@@ -354,8 +306,8 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 	for _, sent := range s.sent {
 		all = append(all, sent.call)
 	}
-	for c := range s.resting {
-		all = append(all, c)
+	for _, r := range s.resting.calls {
+		all = append(all, r.call)
 	}
 	var open []*call
 	for _, c := range all {
@@ -367,7 +319,7 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 	s.queue, s.renewals = nil, nil
 	clear(s.sent)
 	s.owed.calls, s.owed.bytes = 0, 0
-	clear(s.resting)
+	s.resting = restingCalls{}
 	s.mu.Unlock()
 	finish(open, answer)
 }
@@ -376,11 +328,4 @@ func finish(calls []*call, answer *tampv1.Answer) {
 	for _, c := range calls {
 		c.answered(answer)
 	}
-}
-
-func ignore(*tampv1.Answer) {}
-
-func declineCall(session uint64, polls []uint64, answered func(*tampv1.Answer)) *call {
-	decline := &tampv1.DeclineRequest{Session: session, Polls: polls}
-	return &call{request: &tampv1.Call{Request: &tampv1.Call_Decline{Decline: decline}}, answered: answered, patient: true}
 }

@@ -16,10 +16,9 @@ const maxReasonBytes = 1000
 // Most programs want package worker instead. Only Close may be called while another method runs.
 type Slot struct {
 	client  *Client
-	poll    *tampv1.Call
+	poll    *call // Each poll is a copy of this one.
 	settled func(lease *Lease, version uint64, err error)
 	answers chan *tampv1.Answer
-	deliver func(*tampv1.Answer)
 
 	mu   sync.Mutex
 	held *Lease // The attempt that has neither a result nor a release yet.
@@ -33,8 +32,8 @@ type Slot struct {
 // settled is told of each result: the table's version, or why it did not commit. An attempt whose result is
 // invalid or refused has by then been released as failed. settled must not block.
 func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
-	s := &Slot{client: c, poll: pollCall(poll), settled: settled, answers: make(chan *tampv1.Answer, 1)}
-	s.deliver = c.session.handTo(s.answers)
+	s := &Slot{client: c, settled: settled, answers: make(chan *tampv1.Answer, 1)}
+	s.poll = newPatientCall(pollCall(poll), func(answer *tampv1.Answer) { s.answers <- answer })
 	return s
 }
 
@@ -50,12 +49,10 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 		return s.next(ctx)
 	}
 	result.Token = lease.GetToken()
-	commit := &call{request: commitCall(result), patient: true}
+	commit := &call{patient: true}
+	commit.encodeCommit(result)
 	commit.answered = func(answer *tampv1.Answer) {
-		err := commitError(answer)
-		if answer.GetRefusal() != nil && commit.resends > 0 {
-			err = cmp.Or(doubtful(answer.GetRefusal()), err)
-		}
+		err := cmp.Or(commit.doubt(answer), commitError(answer))
 		lease.drop(nil)
 		if err != nil && (answer.GetRefusal() != nil || IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID)) {
 			s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}, s.pay)
@@ -109,7 +106,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		session.ask(result...)
 		return nil, err
 	}
-	poll := &call{request: s.poll, patient: true, answered: s.deliver}
+	poll := new(*s.poll)
 	session.ask(append(result, poll)...)
 	var answer *tampv1.Answer
 	select {
@@ -121,7 +118,6 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		}
 		answer = <-s.answers
 	}
-	session.woke()
 	if err := answerError(answer); err != nil {
 		return nil, err
 	}
@@ -130,7 +126,8 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		s.release(answer.GetLease(), &tampv1.ReleaseRequest{}, s.pay)
 		return nil, err
 	}
-	lease := s.client.hold(ctx, answer.GetLease())
+	lease := &Lease{Lease: answer.GetLease(), parent: ctx}
+	s.client.hold(lease, s.client.now())
 	s.mu.Lock()
 	s.held = lease
 	s.mu.Unlock()
@@ -140,7 +137,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 func (s *Slot) release(lease *tampv1.Lease, request *tampv1.ReleaseRequest, answered func(*tampv1.Answer)) {
 	request.Token = lease.GetToken()
 	request.Reason = strings.ToValidUTF8(request.GetReason()[:min(len(request.GetReason()), maxReasonBytes)], "?")
-	s.client.session.ask(&call{request: releaseCall(request), patient: true, answered: answered})
+	s.client.session.ask(newPatientCall(releaseCall(request), answered))
 }
 
 // finish takes the slot's attempt, if it has one. The caller then owes an answer for it.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -115,6 +116,7 @@ func (s *session) visit(n *node, r *route) error {
 	st.watch(ctx, r)
 	pumps.Wait()
 	err = context.Cause(ctx)
+	c.blocks.hear(nil)
 	s.detach(st, n.trouble(err))
 	return err
 }
@@ -230,25 +232,29 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 	if rpc.Send(&tampv1.SessionRequest{Session: st.nonce}) != nil {
 		return
 	}
+	var frame []sending
+	var request []byte
 	for {
-		request := &tampv1.SessionRequest{}
+		request = request[:0]
 		select {
 		case <-ctx.Done():
 			return
 		case <-st.ping:
 		case <-s.wake:
-			s.gather()
-			frame := s.take(st)
+			// The goroutine that asked is likely one of many that a response has just woken. Those that are
+			// ready to run go first, so that their calls share the frame.
+			runtime.Gosched()
+			frame = s.take(st, frame[:0])
 			if len(frame) == 0 {
 				continue
 			}
-			request.Calls = make([]*tampv1.Call, len(frame))
-			for i, sent := range frame {
-				request.Calls[i] = sent.wire
+			for _, sent := range frame {
+				request = codec.AppendCall(request, sent.id, sent.call.encoded)
 				st.observe(sent, nil)
 			}
+			clear(frame)
 		}
-		if rpc.Send(request) != nil {
+		if rpc.SendMsg(codec.Encoded(request)) != nil {
 			return
 		}
 	}
@@ -267,15 +273,16 @@ func (st *stream) receive(rpc sessionRPC) error {
 		if len(response.GetAnswers()) > 0 {
 			st.served.Store(true)
 		}
+		if epochs := response.GetEpochs(); len(epochs) > 0 {
+			s.client.blocks.hear(epochs)
+		}
 		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])
-		s.waking.Add(1)
 		for _, a := range arrivals {
 			st.observe(a.sending, a.answer)
 			if a.final {
 				a.call.answered(a.answer)
 			}
 		}
-		s.woke()
 		clear(arrivals)
 
 		elsewhere := response.GetElsewhere()
@@ -299,6 +306,6 @@ func (st *stream) receive(rpc sessionRPC) error {
 
 func (st *stream) observe(sent sending, answer *tampv1.Answer) {
 	if observe := st.session.client.config.Observe; observe != nil {
-		observe(Event{Time: time.Now(), Asked: sent.call.asked, Address: st.node.address, Session: st.nonce, Call: sent.wire, Answer: answer})
+		observe(Event{Time: time.Now(), Asked: sent.call.asked, Address: st.node.address, Session: st.nonce, Call: sent.observed, Answer: answer})
 	}
 }

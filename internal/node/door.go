@@ -106,6 +106,9 @@ func (s *Session) Submit(calls []door.Call) {
 	})
 }
 
+// Epochs returns the door's epochs. Only the session's deliver function may call it.
+func (s *Session) Epochs() []uint64 { return s.host.door.Epochs() }
+
 // Close gives up the unanswered calls. Outcomes may still be delivered shortly after it returns.
 func (s *Session) Close() {
 	s.host.mailbox.post(func(time.Duration) {

@@ -26,6 +26,7 @@ var mayCall = map[string]string{
 	"Poll": "worker", "poll": "worker", "decline": "worker",
 	"Renew": "reader writer worker", "renew": "reader writer worker",
 	"Release": "reader writer worker", "release": "reader writer worker",
+	"Batch":  "reader writer worker",
 	"Commit": "writer worker", "commit": "writer worker",
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",

@@ -229,7 +229,9 @@ type Report struct {
 	// How late the leader's ticks have been of late. An echo that is older for that reason says nothing of the door's link.
 	LagMs uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// How long its entries have lately taken from the cut until their apply began, or 0.
-	CommitUs      uint32 `protobuf:"varint,10,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
+	CommitUs uint32 `protobuf:"varint,10,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
+	// Changes whenever what writers remember of the shard's tables may have become wrong. Never 0.
+	Epoch         uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Report) GetLagMs() uint32 {
 func (x *Report) GetCommitUs() uint32 {
 	if x != nil {
 		return x.CommitUs
+	}
+	return 0
+}
+
+func (x *Report) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -607,7 +616,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xa4\x02\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xba\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -620,7 +629,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x1b\n" +
 	"\tcommit_us\x18\n" +
-	" \x01(\rR\bcommitUs\"\xa1\x01\n" +
+	" \x01(\rR\bcommitUs\x12\x14\n" +
+	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xa1\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +

@@ -234,6 +234,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.CommitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUs))
 		i--
@@ -715,6 +723,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.CommitUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitUs))
+	}
+	if m.Epoch != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1583,6 +1594,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Epoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

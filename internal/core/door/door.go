@@ -37,7 +37,8 @@ type Door struct {
 
 	links    []*link   // One for each shard.
 	nextLink int       // Shards take turns at free slots.
-	sessions int       // Open ones.
+	sessions list.List // Open ones.
+	epochs   []uint64
 	polling  list.List // The sessions that have polls, the most recently heard first.
 	waiting  int
 	answered []*Session
@@ -60,9 +61,9 @@ type Session struct {
 	outcomes []*wire.Outcome
 	answered bool // It is in the door's answered list.
 
-	polls   []*waiter // With finished ones, until the next sweep.
-	idle    []*slots
-	polling *list.Element
+	polls         []*waiter // With finished ones, until the next sweep.
+	idle          []*slots
+	open, polling *list.Element
 	// The shard whose turn it is at the session's slots.
 	link      *link
 	linkUntil time.Duration
@@ -76,7 +77,7 @@ type Session struct {
 
 // New returns a member's door. Its boot number must be random and not 0.
 func New(member, boot uint64, shards uint32, env Env) *Door {
-	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}}
+	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
 	for shard := range shards {
 		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}})
 	}
@@ -85,8 +86,9 @@ func New(member, boot uint64, shards uint32, env Env) *Door {
 
 // Open starts a session. Each of its calls gets exactly one outcome, through deliver, from Advance.
 func (d *Door) Open(now time.Duration, nonce, owner uint64, deliver func(outcomes []*wire.Outcome, elsewhere bool)) *Session {
-	d.sessions++
-	return &Session{nonce: nonce, owner: owner, deliver: deliver, heardAt: now}
+	s := &Session{nonce: nonce, owner: owner, deliver: deliver, heardAt: now}
+	s.open = d.sessions.PushBack(s)
+	return s
 }
 
 // Close ends a session. Its commands may still be applied, and jobs granted to it later are released.
@@ -95,7 +97,7 @@ func (d *Door) Close(s *Session) {
 		return
 	}
 	s.closed = true
-	d.sessions--
+	d.sessions.Remove(s.open)
 	for _, o := range s.outcomes {
 		d.releaseGrant(s, o)
 	}
@@ -157,6 +159,7 @@ func (d *Door) Advance(now time.Duration) {
 	for _, l := range d.links {
 		d.flush(l)
 	}
+	d.announceEpochs()
 	elsewhere := len(d.answered) > 0 && !d.Serving(now)
 	for _, s := range d.answered {
 		if !s.closed {
@@ -180,7 +183,7 @@ func (d *Door) Leave() {
 func (d *Door) SetShortage(s *wire.Shortage) { d.shortage = s }
 
 // Sessions returns the number of open sessions.
-func (d *Door) Sessions() int { return d.sessions }
+func (d *Door) Sessions() int { return d.sessions.Len() }
 
 // Waiting returns the number of polls that have no answer yet.
 func (d *Door) Waiting() int { return d.waiting }

@@ -33,6 +33,7 @@ type link struct {
 	reachableUntil time.Duration
 	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
+	epoch          uint64
 	commitTime     time.Duration
 	successors     []uint64 // For the next Forward.
 	bestReach      uint32
@@ -130,6 +131,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 		}
 	}
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
+	l.epoch = r.GetEpoch()
 	l.commitTime = time.Duration(r.GetCommitUs()) * time.Microsecond
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4

@@ -32,6 +32,7 @@ type doorLink struct {
 
 	outcomes   []*wire.Outcome
 	offered    []*wire.Offer
+	epoch      uint64
 	reportedAt time.Duration
 	reports    uint64 // The latest number. One is skipped to tell the door of a loss.
 }
@@ -93,6 +94,7 @@ func (l *leader) report() (more bool) {
 	if l.dispatcher.Throttle(l.backlog()) == "" {
 		offers, more = l.dispatcher.Offers()
 	}
+	epoch := uint64(l.catalog.Incarnation())<<32 + l.catalog.Epoch() + 1
 	var bestReach uint32
 	for _, link := range l.doors {
 		if l.now-link.heardAt < doorSilence {
@@ -100,14 +102,14 @@ func (l *leader) report() (more bool) {
 		}
 	}
 	for _, link := range l.doors {
-		if len(link.outcomes) == 0 && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
+		if len(link.outcomes) == 0 && link.epoch == epoch && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
 			continue
 		}
-		link.offered, link.reportedAt = offers, l.now
+		link.offered, link.reportedAt, link.epoch = offers, l.now, epoch
 		for first := true; first || len(link.outcomes) > 0; first = false {
 			link.reports++
 			l.env.Report(link.member, &wire.Report{
-				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Door: link.door, EchoMs: link.echoMs,
+				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
 				CommitUs: uint32(l.recentCommitTime().Microseconds()),
 			})

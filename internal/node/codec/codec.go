@@ -32,10 +32,12 @@ var buffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<1
 // Append adds a message's encoding to b. Encodings side by side decode as one message with the fields of all.
 func Append(b []byte, m generated) ([]byte, error) {
 	size := m.SizeVT()
-	b = slices.Grow(b, size)[:len(b)+size]
+	b = grow(b, size)
 	_, err := m.MarshalToSizedBufferVT(b[len(b)-size:])
 	return b, err
 }
+
+func grow(b []byte, size int) []byte { return slices.Grow(b, size)[:len(b)+size] }
 
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }

@@ -43,6 +43,7 @@ type config struct {
 	fanIn         int
 	cells         int
 	runsPerIngest int
+	flush         int
 	writers       int
 	listings      float64
 	listCells     int
@@ -66,7 +67,7 @@ type config struct {
 func defaults(s scenario) config {
 	c := config{
 		scenario: s, window: 10 * time.Second, nodes: 3, duration: 10 * time.Second,
-		tables: 4000, zipf: 1.1, fanIn: 10, runsPerIngest: 1, listings: 1000, listCells: 4, slots: 600, connections: 60, scale: 1,
+		tables: 4000, zipf: 1.1, fanIn: 10, runsPerIngest: 1, flush: 1, listings: 1000, listCells: 4, slots: 600, connections: 60, scale: 1,
 	}
 	s.defaults(&c)
 	return c
@@ -161,6 +162,8 @@ func (c *config) check() error {
 		return errors.New("--nodes, --tables, --slots, --connections, --writers, --window, --duration and --scale must be above 0")
 	case c.login != local.Login{} && (c.cluster == "" || c.login.Credential == ""):
 		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
+	case c.flush < 1 || c.flush > 1 && c.runsPerIngest != 1:
+		return errors.New("--flush must be above 0, and takes one run in each ingest")
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
 	case min(c.jobs, c.shards, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,

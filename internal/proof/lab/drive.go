@@ -131,14 +131,14 @@ func (b *bench) runLoad(ctx context.Context, l load, began time.Time) (series []
 		if l.feed == nil {
 			return nil
 		}
-		feeds := schedule{began: began, rate: b.rate, more: func(i int, due time.Time) bool {
+		feeds := schedule{began: began, rate: b.rate / float64(b.flush), more: func(i int, due time.Time) bool {
 			if b.jobs > 0 {
-				return i < b.jobs
+				return i*b.flush < b.jobs
 			}
 			return due.Sub(began) <= b.duration || !duringOver.Load()
 		}}
 		return feeds.run(ctx, b.writers, func(ctx context.Context, i int, due time.Time) error {
-			b.tally.fed.Add(1)
+			b.tally.fed.Add(uint64(b.jobsOfFeed(i)))
 			return l.feed(ctx, i, due)
 		})
 	})

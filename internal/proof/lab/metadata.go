@@ -84,16 +84,19 @@ func (b *bench) commitIngest(ctx context.Context, t *table, ingest *client.Inges
 	if err != nil {
 		return fmt.Errorf("commit an ingest into %s: %w", t.name, err)
 	}
-	t.add(contentsOf(runs))
-	raise(&t.version, int64(version))
-	b.tally.ingested(runs)
+	b.noteIngest(t, runs, version)
 	return nil
 }
 
-// feedMetadata ingests the runs that make the ith job possible.
-func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
-	t := b.tableOf(i)
-	var window int64
+func (b *bench) noteIngest(t *table, runs []*tampv1.Run, version uint64) {
+	t.add(contentsOf(runs))
+	raise(&t.version, int64(version))
+	b.tally.ingested(runs)
+}
+
+// cellOf chooses where the ith job's runs go.
+func (b *bench) cellOf(i int) (t *table, window int64) {
+	t = b.tableOf(i)
 	switch hash := mix(b.seed, uint64(i), 1); {
 	case b.overwrites():
 		window = int64(hash % uint64(t.cells.Load()))
@@ -103,6 +106,12 @@ func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
 	default:
 		window = t.cells.Add(1) - 1
 	}
+	return t, window
+}
+
+// feedMetadata ingests the runs that make the ith job possible.
+func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
+	t, window := b.cellOf(i)
 	return b.inIngests(due, func(_, n int, due time.Time) error {
 		return b.ingestMetadata(ctx, b.cluster.client(i), t, n, func(runs []*tampv1.Run) {
 			for _, run := range runs {

@@ -70,8 +70,14 @@ var cycle = scenario{
 	defaults: func(*config) {},
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.cells, "cells", 0, "cells of each table, whose merged runs are then merged again (default: a new cell for each job)")
+		f.IntVar(&c.flush, "flush", c.flush, "files that a writer commits in one call, each for another job")
 	},
-	run: func(ctx context.Context, b *bench) error { return b.measure(ctx, load{feed: b.feedMetadata}) },
+	run: func(ctx context.Context, b *bench) error {
+		if b.flush > 1 {
+			return b.measure(ctx, load{feed: b.feedFlushes})
+		}
+		return b.measure(ctx, load{feed: b.feedMetadata})
+	},
 }
 
 var idle = scenario{

@@ -24,8 +24,8 @@ type response struct {
 var responses = sync.Pool{New: func() any { return new(response) }}
 
 // fill encodes as many of the answers as fit, refusals first, and returns how many of each it took.
-func (r *response) fill(elsewhere bool, refused []*tampv1.Answer, outcomes []*wire.Outcome) (nRefused, nOutcomes int, err error) {
-	r.encoded, err = codec.Append(r.encoded[:0], &tampv1.SessionResponse{Elsewhere: elsewhere})
+func (r *response) fill(head *tampv1.SessionResponse, refused []*tampv1.Answer, outcomes []*wire.Outcome) (nRefused, nOutcomes int, err error) {
+	r.encoded, err = codec.Append(r.encoded[:0], head)
 	n := 0
 	for ; n < len(refused)+len(outcomes) && err == nil; n++ {
 		if n < len(refused) {

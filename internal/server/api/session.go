@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -43,6 +44,7 @@ type session struct {
 	open   map[uint64]weight
 	load   load
 	queued queue
+	epochs []uint64 // The latest that were queued.
 	// Why the reader stopped: io.EOF if the client has sent its last call.
 	readErr error
 	closed  bool
@@ -72,6 +74,8 @@ type queue struct {
 	// The door has spoken, so a response is due even if it has no answers.
 	due       bool
 	elsewhere bool
+	// Set if the client has not been told them.
+	epochs []uint64
 }
 
 // Session implements tampv1.TampServer. The handler's goroutine is the writer.
@@ -92,7 +96,10 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		open: make(map[uint64]weight),
 	}
-	if se.door, err = s.node.OpenSession(first.Session, se.caller.Owner, se.deliver); err != nil {
+	se.mu.Lock() // The door may deliver before OpenSession has returned.
+	se.door, err = s.node.OpenSession(first.Session, se.caller.Owner, se.deliver)
+	se.mu.Unlock()
+	if err != nil {
 		return statusOfFault(err)
 	}
 	defer se.close()
@@ -128,10 +135,7 @@ func (se *session) submit(requested []*tampv1.Call) error {
 	weights := make([]weight, 0, len(requested))
 	var refused []*tampv1.Answer
 	for _, c := range requested {
-		call, refusal := door.CallOf(c, se.shards)
-		if denial := se.caller.Refusal(c); denial != nil {
-			refusal = denial
-		}
+		call, refusal := checkCall(&se.caller, c, se.shards)
 		if refusal != nil {
 			refused = append(refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 			continue
@@ -206,6 +210,9 @@ func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
 	if !closed {
 		se.queued.outcomes = append(se.queued.outcomes, outcomes...)
 		se.queued.due, se.queued.elsewhere = true, elsewhere
+		if epochs := se.door.Epochs(); !slices.Equal(epochs, se.epochs) {
+			se.epochs, se.queued.epochs = epochs, epochs
+		}
 	}
 	se.mu.Unlock()
 	if closed {
@@ -252,7 +259,7 @@ func (se *session) send(batch *queue) error {
 	refused, outcomes := batch.refused, batch.outcomes
 	for {
 		r := responses.Get().(*response)
-		nRefused, nOutcomes, err := r.fill(batch.elsewhere, refused, outcomes)
+		nRefused, nOutcomes, err := r.fill(&tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs}, refused, outcomes)
 		if err == nil {
 			err = se.stream.SendMsg(codec.Encoded(r.encoded))
 		}

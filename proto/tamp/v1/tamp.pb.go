@@ -134,7 +134,11 @@ type SessionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// This node cannot reach a leader, and another may. Try another.
-	Elsewhere     bool `protobuf:"varint,2,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool `protobuf:"varint,2,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// One number for each shard, sent to a session that begins ingests whenever any of them changes. What a client has
+	// learnt of a shard's tables is good for use with blocks while that shard's number stays the same. 0 means that
+	// this node cannot tell just now.
+	Epochs        []uint64 `protobuf:"fixed64,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +185,13 @@ func (x *SessionResponse) GetElsewhere() bool {
 		return x.Elsewhere
 	}
 	return false
+}
+
+func (x *SessionResponse) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 type Call struct {
@@ -439,6 +450,96 @@ func (x *Answer) GetRefusal() *Refusal {
 	return nil
 }
 
+type BatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000, and no polls. Their ids are ignored.
+	Calls         []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRequest) Reset() {
+	*x = BatchRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRequest) ProtoMessage() {}
+
+func (x *BatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
+func (*BatchRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BatchRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type BatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in order.
+	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResponse) Reset() {
+	*x = BatchResponse{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResponse) ProtoMessage() {}
+
+func (x *BatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
+func (*BatchResponse) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BatchResponse) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 // Each filter that is set narrows the listing. Ranges include both ends.
 type ListFilesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +564,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +576,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +589,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -582,7 +683,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +695,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +708,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Listing) GetTable() *Table {
@@ -665,7 +766,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +778,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +791,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Span) GetPartition() string {
@@ -736,7 +837,7 @@ type GetTableRequest struct {
 
 func (x *GetTableRequest) Reset() {
 	*x = GetTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +849,7 @@ func (x *GetTableRequest) String() string {
 func (*GetTableRequest) ProtoMessage() {}
 
 func (x *GetTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +862,7 @@ func (x *GetTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTableRequest.ProtoReflect.Descriptor instead.
 func (*GetTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetTableRequest) GetTable() string {
@@ -804,7 +905,7 @@ type GetTableResponse struct {
 
 func (x *GetTableResponse) Reset() {
 	*x = GetTableResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +917,7 @@ func (x *GetTableResponse) String() string {
 func (*GetTableResponse) ProtoMessage() {}
 
 func (x *GetTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +930,7 @@ func (x *GetTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTableResponse.ProtoReflect.Descriptor instead.
 func (*GetTableResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetTableResponse) GetTable() *Table {
@@ -866,7 +967,7 @@ type CreateTableRequest struct {
 
 func (x *CreateTableRequest) Reset() {
 	*x = CreateTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +979,7 @@ func (x *CreateTableRequest) String() string {
 func (*CreateTableRequest) ProtoMessage() {}
 
 func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +992,7 @@ func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTableRequest.ProtoReflect.Descriptor instead.
 func (*CreateTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateTableRequest) GetSpec() *TableSpec {
@@ -937,7 +1038,7 @@ type AlterTableRequest struct {
 
 func (x *AlterTableRequest) Reset() {
 	*x = AlterTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1050,7 @@ func (x *AlterTableRequest) String() string {
 func (*AlterTableRequest) ProtoMessage() {}
 
 func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1063,7 @@ func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTableRequest.ProtoReflect.Descriptor instead.
 func (*AlterTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AlterTableRequest) GetTable() string {
@@ -1065,7 +1166,7 @@ type FileRemoval struct {
 
 func (x *FileRemoval) Reset() {
 	*x = FileRemoval{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1178,7 @@ func (x *FileRemoval) String() string {
 func (*FileRemoval) ProtoMessage() {}
 
 func (x *FileRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1191,7 @@ func (x *FileRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRemoval.ProtoReflect.Descriptor instead.
 func (*FileRemoval) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileRemoval) GetPath() string {
@@ -1134,7 +1235,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1247,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1260,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -1196,7 +1297,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1309,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1322,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTablesRequest) GetPrefix() string {
@@ -1248,7 +1349,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1361,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1374,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTablesResponse) GetTables() []*Table {
@@ -1299,7 +1400,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1412,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1425,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -1373,7 +1474,7 @@ type JobStatus struct {
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1486,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1499,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobStatus) GetTable() string {
@@ -1468,7 +1569,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1581,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1594,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{17}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsResponse) GetJobs() []*JobStatus {
@@ -1520,7 +1621,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1633,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[18]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1646,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{18}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelJobRequest) GetTable() string {
@@ -1572,7 +1673,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1685,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[19]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1698,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{19}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateBackupRequest) GetRequest() uint64 {
@@ -1617,7 +1718,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1730,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[20]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1743,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{20}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Backup) GetId() string {
@@ -1664,7 +1765,7 @@ type FindUnknownRequest struct {
 
 func (x *FindUnknownRequest) Reset() {
 	*x = FindUnknownRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1777,7 @@ func (x *FindUnknownRequest) String() string {
 func (*FindUnknownRequest) ProtoMessage() {}
 
 func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1790,7 @@ func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindUnknownRequest) GetTableId() uint64 {
@@ -1715,7 +1816,7 @@ type FindUnknownResponse struct {
 
 func (x *FindUnknownResponse) Reset() {
 	*x = FindUnknownResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1828,7 @@ func (x *FindUnknownResponse) String() string {
 func (*FindUnknownResponse) ProtoMessage() {}
 
 func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1841,7 @@ func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindUnknownResponse) GetPaths() []string {
@@ -1761,7 +1862,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1874,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1887,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -1815,7 +1916,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1928,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1941,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -1867,7 +1968,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1980,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1993,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OverrideRequest) GetSkipStoreCheck() bool {
@@ -1915,7 +2016,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2028,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2041,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1976,7 +2077,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2089,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2102,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -2025,10 +2126,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
-	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"Z\n" +
+	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"r\n" +
 	"\x0fSessionResponse\x12)\n" +
 	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x01(\bR\telsewhere\"\xbf\x03\n" +
+	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x06R\x06epochs\"\xbf\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12@\n" +
 	"\fbegin_ingest\x18\x02 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
@@ -2045,7 +2147,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12*\n" +
 	"\averdict\x18\x03 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
-	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"\xf8\x02\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"3\n" +
+	"\fBatchRequest\x12#\n" +
+	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\":\n" +
+	"\rBatchResponse\x12)\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xf8\x02\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2176,7 +2282,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xf7\r\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xaf\x0e\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2184,7 +2290,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04Poll\x12\x14.tamp.v1.PollRequest\x1a\x0e.tamp.v1.Lease\x120\n" +
 	"\x05Renew\x12\x15.tamp.v1.RenewRequest\x1a\x10.tamp.v1.Verdict\x122\n" +
 	"\x06Commit\x12\x16.tamp.v1.CommitRequest\x1a\x10.tamp.v1.Verdict\x124\n" +
-	"\aRelease\x12\x17.tamp.v1.ReleaseRequest\x1a\x10.tamp.v1.Verdict\x12:\n" +
+	"\aRelease\x12\x17.tamp.v1.ReleaseRequest\x1a\x10.tamp.v1.Verdict\x126\n" +
+	"\x05Batch\x12\x15.tamp.v1.BatchRequest\x1a\x16.tamp.v1.BatchResponse\x12:\n" +
 	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12?\n" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
@@ -2223,170 +2330,176 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
 	(*SessionResponse)(nil),         // 2: tamp.v1.SessionResponse
 	(*Call)(nil),                    // 3: tamp.v1.Call
 	(*Answer)(nil),                  // 4: tamp.v1.Answer
-	(*ListFilesRequest)(nil),        // 5: tamp.v1.ListFilesRequest
-	(*Listing)(nil),                 // 6: tamp.v1.Listing
-	(*Span)(nil),                    // 7: tamp.v1.Span
-	(*GetTableRequest)(nil),         // 8: tamp.v1.GetTableRequest
-	(*GetTableResponse)(nil),        // 9: tamp.v1.GetTableResponse
-	(*CreateTableRequest)(nil),      // 10: tamp.v1.CreateTableRequest
-	(*AlterTableRequest)(nil),       // 11: tamp.v1.AlterTableRequest
-	(*FileRemoval)(nil),             // 12: tamp.v1.FileRemoval
-	(*DropTableRequest)(nil),        // 13: tamp.v1.DropTableRequest
-	(*ListTablesRequest)(nil),       // 14: tamp.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),      // 15: tamp.v1.ListTablesResponse
-	(*ListJobsRequest)(nil),         // 16: tamp.v1.ListJobsRequest
-	(*JobStatus)(nil),               // 17: tamp.v1.JobStatus
-	(*ListJobsResponse)(nil),        // 18: tamp.v1.ListJobsResponse
-	(*CancelJobRequest)(nil),        // 19: tamp.v1.CancelJobRequest
-	(*CreateBackupRequest)(nil),     // 20: tamp.v1.CreateBackupRequest
-	(*Backup)(nil),                  // 21: tamp.v1.Backup
-	(*FindUnknownRequest)(nil),      // 22: tamp.v1.FindUnknownRequest
-	(*FindUnknownResponse)(nil),     // 23: tamp.v1.FindUnknownResponse
-	(*InitRequest)(nil),             // 24: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),        // 25: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 26: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 27: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 28: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 29: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 30: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 31: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 32: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 33: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 34: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 35: tamp.v1.DeclineRequest
-	(*TakeBlockRequest)(nil),        // 36: tamp.v1.TakeBlockRequest
-	(*Lease)(nil),                   // 37: tamp.v1.Lease
-	(*Verdict)(nil),                 // 38: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 39: tamp.v1.Refusal
-	(*Table)(nil),                   // 40: tamp.v1.Table
-	(*Run)(nil),                     // 41: tamp.v1.Run
-	(*Sequence)(nil),                // 42: tamp.v1.Sequence
-	(*Sketch)(nil),                  // 43: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 44: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 45: tamp.v1.Policy
-	(*Retention)(nil),               // 46: tamp.v1.Retention
-	(*Cells)(nil),                   // 47: tamp.v1.Cells
-	(*Job)(nil),                     // 48: tamp.v1.Job
-	(*Genesis)(nil),                 // 49: tamp.v1.Genesis
-	(*Settings)(nil),                // 50: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 51: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 52: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 53: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 54: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 55: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 56: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 57: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 58: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 59: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 60: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 61: tamp.v1.Credential
-	(*CredentialList)(nil),          // 62: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 63: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 64: tamp.v1.ClusterStatus
+	(*BatchRequest)(nil),            // 5: tamp.v1.BatchRequest
+	(*BatchResponse)(nil),           // 6: tamp.v1.BatchResponse
+	(*ListFilesRequest)(nil),        // 7: tamp.v1.ListFilesRequest
+	(*Listing)(nil),                 // 8: tamp.v1.Listing
+	(*Span)(nil),                    // 9: tamp.v1.Span
+	(*GetTableRequest)(nil),         // 10: tamp.v1.GetTableRequest
+	(*GetTableResponse)(nil),        // 11: tamp.v1.GetTableResponse
+	(*CreateTableRequest)(nil),      // 12: tamp.v1.CreateTableRequest
+	(*AlterTableRequest)(nil),       // 13: tamp.v1.AlterTableRequest
+	(*FileRemoval)(nil),             // 14: tamp.v1.FileRemoval
+	(*DropTableRequest)(nil),        // 15: tamp.v1.DropTableRequest
+	(*ListTablesRequest)(nil),       // 16: tamp.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),      // 17: tamp.v1.ListTablesResponse
+	(*ListJobsRequest)(nil),         // 18: tamp.v1.ListJobsRequest
+	(*JobStatus)(nil),               // 19: tamp.v1.JobStatus
+	(*ListJobsResponse)(nil),        // 20: tamp.v1.ListJobsResponse
+	(*CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
+	(*CreateBackupRequest)(nil),     // 22: tamp.v1.CreateBackupRequest
+	(*Backup)(nil),                  // 23: tamp.v1.Backup
+	(*FindUnknownRequest)(nil),      // 24: tamp.v1.FindUnknownRequest
+	(*FindUnknownResponse)(nil),     // 25: tamp.v1.FindUnknownResponse
+	(*InitRequest)(nil),             // 26: tamp.v1.InitRequest
+	(*ConfigureRequest)(nil),        // 27: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 28: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 29: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 30: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 31: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 32: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 33: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 34: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 35: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 36: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 37: tamp.v1.DeclineRequest
+	(*TakeBlockRequest)(nil),        // 38: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 39: tamp.v1.Lease
+	(*Verdict)(nil),                 // 40: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 41: tamp.v1.Refusal
+	(*Table)(nil),                   // 42: tamp.v1.Table
+	(*Run)(nil),                     // 43: tamp.v1.Run
+	(*Sequence)(nil),                // 44: tamp.v1.Sequence
+	(*Sketch)(nil),                  // 45: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 46: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 47: tamp.v1.Policy
+	(*Retention)(nil),               // 48: tamp.v1.Retention
+	(*Cells)(nil),                   // 49: tamp.v1.Cells
+	(*Job)(nil),                     // 50: tamp.v1.Job
+	(*Genesis)(nil),                 // 51: tamp.v1.Genesis
+	(*Settings)(nil),                // 52: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 53: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 54: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 55: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 56: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 57: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 58: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 59: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 60: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 61: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 62: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 63: tamp.v1.Credential
+	(*CredentialList)(nil),          // 64: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 65: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 66: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	29, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	30, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	31, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	32, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	33, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	34, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	35, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	36, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	37, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	38, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	39, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	40, // 13: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	41, // 14: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
-	7,  // 15: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	42, // 16: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	40, // 17: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	43, // 18: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	44, // 19: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	45, // 20: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	46, // 21: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	47, // 22: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	12, // 23: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	47, // 24: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	47, // 25: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	40, // 26: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	48, // 27: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 28: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	17, // 29: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	49, // 30: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	50, // 31: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 32: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	29, // 33: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	30, // 34: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	31, // 35: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	32, // 36: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	33, // 37: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	34, // 38: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 39: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	8,  // 40: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	10, // 41: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	11, // 42: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	13, // 43: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	14, // 44: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	16, // 45: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	19, // 46: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	22, // 47: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	51, // 48: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	52, // 49: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	53, // 50: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	54, // 51: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	55, // 52: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	56, // 53: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	57, // 54: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	20, // 55: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 56: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	25, // 57: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	26, // 58: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	27, // 59: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	28, // 60: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 61: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	37, // 62: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	37, // 63: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	37, // 64: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	38, // 65: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	38, // 66: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	38, // 67: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 68: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	9,  // 69: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	40, // 70: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	40, // 71: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	40, // 72: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	15, // 73: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	18, // 74: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	40, // 75: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	23, // 76: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	58, // 77: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	59, // 78: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	40, // 79: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	60, // 80: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	61, // 81: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	61, // 82: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	62, // 83: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	21, // 84: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	63, // 85: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	50, // 86: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	63, // 87: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	63, // 88: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	64, // 89: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	61, // [61:90] is the sub-list for method output_type
-	32, // [32:61] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	32, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	33, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	34, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	35, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	36, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	37, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	38, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	39, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	40, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	41, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
+	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
+	42, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	43, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
+	44, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	42, // 19: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	45, // 20: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	46, // 21: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	47, // 22: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	48, // 23: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	49, // 24: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	14, // 25: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	49, // 26: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	49, // 27: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	42, // 28: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	50, // 29: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 30: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19, // 31: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	51, // 32: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	52, // 33: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 34: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	31, // 35: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	32, // 36: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	33, // 37: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	34, // 38: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	35, // 39: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	36, // 40: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 41: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	7,  // 42: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	10, // 43: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12, // 44: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13, // 45: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	15, // 46: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 47: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 48: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 49: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24, // 50: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	53, // 51: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	54, // 52: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	55, // 53: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	56, // 54: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	57, // 55: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	58, // 56: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	59, // 57: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	22, // 58: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	26, // 59: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	27, // 60: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	28, // 61: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	29, // 62: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	30, // 63: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 64: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	39, // 65: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	39, // 66: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	39, // 67: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	40, // 68: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	40, // 69: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	40, // 70: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 71: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 72: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 73: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	42, // 74: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	42, // 75: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	42, // 76: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 77: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 78: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	42, // 79: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 80: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	60, // 81: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	61, // 82: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	42, // 83: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	62, // 84: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	63, // 85: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	63, // 86: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	64, // 87: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 88: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	65, // 89: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	52, // 90: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	65, // 91: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	65, // 92: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	66, // 93: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	64, // [64:94] is the sub-list for method output_type
+	34, // [34:64] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2409,18 +2522,18 @@ func file_proto_tamp_v1_tamp_proto_init() {
 		(*Call_Decline)(nil),
 		(*Call_TakeBlock)(nil),
 	}
-	file_proto_tamp_v1_tamp_proto_msgTypes[4].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[7].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[6].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[10].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[27].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[11].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[12].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Tamp_Renew_FullMethodName            = "/tamp.v1.Tamp/Renew"
 	Tamp_Commit_FullMethodName           = "/tamp.v1.Tamp/Commit"
 	Tamp_Release_FullMethodName          = "/tamp.v1.Tamp/Release"
+	Tamp_Batch_FullMethodName            = "/tamp.v1.Tamp/Batch"
 	Tamp_ListFiles_FullMethodName        = "/tamp.v1.Tamp/ListFiles"
 	Tamp_GetTable_FullMethodName         = "/tamp.v1.Tamp/GetTable"
 	Tamp_CreateTable_FullMethodName      = "/tamp.v1.Tamp/CreateTable"
@@ -66,6 +67,8 @@ type TampClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Verdict, error)
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*Verdict, error)
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*Verdict, error)
+	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
+	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(ctx context.Context, in *ListFilesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Listing], error)
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
@@ -177,6 +180,16 @@ func (c *tampClient) Release(ctx context.Context, in *ReleaseRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Verdict)
 	err := c.cc.Invoke(ctx, Tamp_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchResponse)
+	err := c.cc.Invoke(ctx, Tamp_Batch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -446,6 +459,8 @@ type TampServer interface {
 	Renew(context.Context, *RenewRequest) (*Verdict, error)
 	Commit(context.Context, *CommitRequest) (*Verdict, error)
 	Release(context.Context, *ReleaseRequest) (*Verdict, error)
+	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
+	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
@@ -510,6 +525,9 @@ func (UnimplementedTampServer) Commit(context.Context, *CommitRequest) (*Verdict
 }
 func (UnimplementedTampServer) Release(context.Context, *ReleaseRequest) (*Verdict, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedTampServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
 }
 func (UnimplementedTampServer) ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error {
 	return status.Error(codes.Unimplemented, "method ListFiles not implemented")
@@ -709,6 +727,24 @@ func _Tamp_Release_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).Release(ctx, req.(*ReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_Batch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).Batch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_Batch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).Batch(ctx, req.(*BatchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1118,6 +1154,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Tamp_Release_Handler,
+		},
+		{
+			MethodName: "Batch",
+			Handler:    _Tamp_Batch_Handler,
 		},
 		{
 			MethodName: "GetTable",

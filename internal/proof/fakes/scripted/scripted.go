@@ -24,6 +24,8 @@ type Cluster struct {
 	Nodes []*Node
 	// BytesPerSecond slows what each connection carries, both ways, unless it is 0.
 	BytesPerSecond atomic.Int64
+	// Epoch is that of the one shard. While it is 0, clients use no blocks.
+	Epoch atomic.Uint64
 
 	t      testing.TB
 	frames chan Frame
@@ -209,7 +211,7 @@ func (n *Node) Session(stream grpc.BidiStreamingServer[tampv1.SessionRequest, ta
 	})
 	send := func(response *tampv1.SessionResponse) {
 		if !n.Silent.Load() {
-			response.Elsewhere = n.Elsewhere.Load()
+			response.Elsewhere, response.Epochs = n.Elsewhere.Load(), []uint64{n.cluster.Epoch.Load()}
 			responses <- response
 		}
 	}

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	minBlockTokens = 8
+	maxBlockTokens = 8192
+	// Blocks grow until one lasts this long, and shrink if one lasts four times as long.
+	blockSpan = 500 * time.Millisecond
+	// A block lasts four leases. An ingest begins within three, which leaves it one in which to renew.
+	usableLeases = 3
+)
+
+// credit is the tokens that a client holds for one shard, and the writers that wait for more.
+//
+// It has at most one request for a block under way, so a shard that is behind is asked by each client, not by each
+// writer. While blocks are refused, waiters are let through to ask for single leases, which may still be had:
+// one at first, and one more for each that gets an answer.
+type credit struct {
+	client *Client
+	shard  uint32
+
+	epoch     uint64 // Only the session's receiver uses it.
+	changedAt atomic.Uint64
+	current   atomic.Bool
+
+	mu     sync.Mutex
+	blocks []block
+	left   uint64
+	// model is a lease of the incarnation and the store that the blocks are for. A change of either ends them.
+	model   *tampv1.Lease
+	size    uint64 // Of the next block.
+	askedAt time.Duration
+	asking  bool      // A request is under way, or is waiting out a refusal.
+	waiters list.List // Of chan turn.
+	refusal *tampv1.Refusal
+	// calls counts the waiters that were let through and have no answer yet, and window is how many may be.
+	calls, window int
+	closed        bool
+}
+
+type block struct {
+	next, end uint64
+	until     time.Duration
+}
+
+// A turn is a token's counter or, if that is 0, leave to ask the cluster for a lease. Its taker then calls called.
+type turn struct {
+	counter uint64
+	waited  bool
+}
+
+// take returns a turn for an ingest like the model, waiting for one if need be.
+func (c *credit) take(ctx context.Context, model *tampv1.Lease, now time.Duration) (turn, error) {
+	c.mu.Lock()
+	if !sameOrigin(model, c.model) {
+		c.model, c.blocks, c.left = model, nil, 0
+	}
+	t, ok := c.next(now)
+	var turns chan turn
+	var place *list.Element
+	if !ok {
+		turns = make(chan turn, 1)
+		place = c.waiters.PushBack(turns)
+	}
+	c.unlockAndRefill(now)
+	if ok {
+		return t, nil
+	}
+	select {
+	case t = <-turns:
+		return t, nil
+	case <-c.client.waits.done(ctx):
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(turns) > 0 {
+		return <-turns, nil
+	}
+	c.waiters.Remove(place)
+	if c.refusal != nil {
+		return turn{}, fmt.Errorf("%w (%w)", refusedError(c.refusal), ctx.Err())
+	}
+	return turn{}, unknownError(ctx.Err(), nil)
+}
+
+func sameOrigin(a, b *tampv1.Lease) bool {
+	return b != nil && a.GetToken().GetIncarnation() == b.GetToken().GetIncarnation() && a.GetStore().SameObjects(b.GetStore())
+}
+
+// next returns a turn if one is to be had now.
+func (c *credit) next(now time.Duration) (turn, bool) {
+	for len(c.blocks) > 0 {
+		b := &c.blocks[0]
+		if b.next < b.end && now < b.until {
+			b.next++
+			c.left--
+			return turn{counter: b.next - 1}, true
+		}
+		c.left -= b.end - b.next
+		c.blocks = c.blocks[1:]
+	}
+	if c.calls < c.window || c.closed {
+		c.calls++
+		return turn{}, true
+	}
+	return turn{}, false
+}
+
+// unlockAndRefill asks for the next block once half of the last is gone, so that a steady writer never waits.
+func (c *credit) unlockAndRefill(now time.Duration) {
+	if c.asking || c.closed || c.left > c.size/2 {
+		c.mu.Unlock()
+		return
+	}
+	if lasted := now - c.askedAt; lasted < blockSpan && c.refusal == nil {
+		c.size = min(2*c.size, maxBlockTokens)
+	} else if lasted > 4*blockSpan || c.refusal != nil {
+		c.size = max(c.size/2, minBlockTokens)
+	}
+	c.asking, c.askedAt = true, now
+	request, model := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size)}, c.model
+	c.mu.Unlock()
+	c.client.session.ask(newCall(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: request}}, func(answer *tampv1.Answer) {
+		c.answered(answer, model, now)
+	}))
+}
+
+func (c *credit) answered(answer *tampv1.Answer, model *tampv1.Lease, askedAt time.Duration) {
+	c.mu.Lock()
+	c.refusal = answer.GetRefusal()
+	granted := answer.GetLease()
+	switch {
+	case answer == nil:
+		c.closed = true
+	case granted == nil:
+		c.window++
+		time.AfterFunc(throttleWait(c.refusal), c.rested)
+	default:
+		c.asking = false
+		first, tokens := granted.GetToken().GetCounter()+1, uint64(granted.GetBlockTokens())
+		until := askedAt + usableLeases*time.Duration(granted.GetDurationMs())*time.Millisecond
+		if sameOrigin(model, c.model) && granted.GetToken().GetIncarnation() == model.GetToken().GetIncarnation() && c.client.now() < until {
+			c.blocks, c.left, c.window = append(c.blocks, block{first, first + tokens, until}), c.left+tokens, 0
+		} else {
+			c.window++ // If blocks keep coming too late to use, single leases must serve.
+		}
+	}
+	c.serveAndUnlock()
+}
+
+func (c *credit) rested() {
+	c.mu.Lock()
+	c.asking = false
+	c.serveAndUnlock()
+}
+
+// called follows the answer to a waiter that was let through.
+func (c *credit) called() {
+	c.mu.Lock()
+	c.calls--
+	if c.window > 0 {
+		c.window++
+	}
+	c.serveAndUnlock()
+}
+
+// serveAndUnlock gives the waiters what turns there are, oldest first, and asks for more if any is left waiting.
+func (c *credit) serveAndUnlock() {
+	now := c.client.now()
+	for c.waiters.Len() > 0 {
+		t, ok := c.next(now)
+		if !ok {
+			c.unlockAndRefill(now)
+			return
+		}
+		t.waited = true
+		c.waiters.Remove(c.waiters.Front()).(chan turn) <- t
+	}
+	c.mu.Unlock()
+}
+
+// discard drops the blocks, one of which may have ended early.
+func (c *credit) discard() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks, c.left = nil, 0
+}
+
+// close sends every writer to the session, which tells it that the client is closed.
+func (c *credit) close() {
+	c.mu.Lock()
+	c.blocks, c.left, c.closed = nil, 0, true
+	c.serveAndUnlock()
+}

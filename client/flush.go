@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// FlushPart is one ingest's commit in a flush.
+type FlushPart struct {
+	Ingest *Ingest
+	// Runs, Producer and Sequence are as for [Ingest.CommitSequence].
+	Runs     []*tampv1.Run
+	Producer string
+	Sequence uint64
+
+	// Flush sets these to what CommitSequence would have returned.
+	Version uint64
+	Err     error
+}
+
+// Flush commits many ingests in one call, as a writer does that has written a file for each of hundreds of tables.
+// It is no transaction: each part has its own verdict, and one that fails holds up no other. Parts may be judged in any
+// order, so a producer should have one part for each table. The error joins those of the parts.
+// After [ErrUnknown], flush those parts again.
+func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
+	type slot struct {
+		call
+		answer *tampv1.Answer
+	}
+	slots, asked := make([]slot, len(parts)), make([]*call, 0, len(parts))
+	var waiting atomic.Int64
+	done := make(chan struct{})
+	arrived := func() {
+		if waiting.Add(-1) == 0 {
+			close(done)
+		}
+	}
+	var buffer []byte
+	for i := range parts {
+		p, s := &parts[i], &slots[i]
+		p.Version, p.Err = 0, p.check(ctx, c)
+		if p.Err != nil {
+			continue
+		}
+		// The calls share a few large buffers.
+		if cap(buffer) < flushPartBytes {
+			buffer = make([]byte, 0, min(len(parts)-i, 128)*flushPartBytes)
+		}
+		s.encoded, s.patient = buffer, true
+		s.encodeCommit(&tampv1.CommitRequest{Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence})
+		buffer = s.encoded[len(s.encoded):]
+		s.answered = func(answer *tampv1.Answer) {
+			s.answer = answer
+			arrived()
+		}
+		asked = append(asked, &s.call)
+	}
+	if len(asked) == 0 {
+		return flushError(parts)
+	}
+	waiting.Store(int64(len(asked)))
+	c.session.ask(asked...)
+	select {
+	case <-done:
+	case <-c.waits.done(ctx):
+		for i := range parts {
+			if parts[i].Err == nil && c.session.cancel(&slots[i].call, ignore) {
+				parts[i].Err = c.session.cancelledError(&slots[i].call, ctx.Err())
+				arrived()
+			}
+		}
+		<-done
+	}
+	for i := range parts {
+		p, s := &parts[i], &slots[i]
+		if p.Err == nil {
+			p.Err = s.doubt(s.answer)
+		}
+		if p.Err == nil {
+			p.Version, p.Err = p.Ingest.settle(s.answer)
+		}
+	}
+	return flushError(parts)
+}
+
+// flushPartBytes is a little more than a commit of one file usually takes.
+const flushPartBytes = 320
+
+func (p *FlushPart) check(ctx context.Context, c *Client) error {
+	switch {
+	case p.Ingest == nil || p.Ingest.client != c:
+		return errors.New("the part has no ingest, or one that another client began")
+	case ctx.Err() != nil:
+		return unknownError(ctx.Err(), nil)
+	}
+	return p.Ingest.checkStore()
+}
+
+func flushError(parts []FlushPart) error {
+	var failures []error
+	for i := range parts {
+		if err := parts[i].Err; err != nil {
+			failures = append(failures, fmt.Errorf("part %d: %w", i, err))
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The renewer renews all of a client's leases, each every third of its duration. Most leases end long before their
+// first renewal, so taking and ending one share no lock: new leases go on a stack, which each tick sorts out.
+type renewer struct {
+	client *Client
+	newest atomic.Pointer[Lease]
+	closed atomic.Bool
+	leases []*Lease // Only run uses these.
+}
+
+func (r *renewer) add(l *Lease) {
+	for {
+		l.older = r.newest.Load()
+		if r.newest.CompareAndSwap(l.older, l) {
+			break
+		}
+	}
+	if r.closed.Load() {
+		l.drop(ErrClosed)
+	}
+}
+
+func (r *renewer) run(ctx context.Context) {
+	for sleep(ctx, tick) {
+		r.collect()
+		if due := r.due(r.client.now()); len(due) > 0 {
+			r.client.session.ask(due...)
+		}
+	}
+	r.closed.Store(true)
+	r.collect()
+	for _, l := range r.leases {
+		l.drop(ErrClosed)
+	}
+}
+
+// collect brings the list of open leases up to date.
+func (r *renewer) collect() {
+	r.leases = slices.DeleteFunc(r.leases, func(l *Lease) bool { return l.ended.Load() })
+	for l := r.newest.Swap(nil); l != nil; {
+		if !l.ended.Load() {
+			r.leases = append(r.leases, l)
+		}
+		older := l.older
+		l.older = nil // Or a lease that lasts would keep all those before it in memory.
+		l = older
+	}
+}
+
+func (r *renewer) due(now time.Duration) (calls []*call) {
+	for _, l := range r.leases {
+		if now < l.due || l.renewing.Swap(true) {
+			continue
+		}
+		l.due = now + l.interval()
+		calls = append(calls, newPatientCall(renewCall(&tampv1.RenewRequest{Token: l.GetToken(), Progress: l.progress.Load()}), l.renewed))
+	}
+	return calls
+}
+
+func (l *Lease) renewed(answer *tampv1.Answer) {
+	switch verdict := answer.GetVerdict(); verdict.GetKind() {
+	case tampv1.VerdictKind_VERDICT_KIND_RENEWED, tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED:
+		l.renewing.Store(false) // A refusal says nothing about the lease.
+	case tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED:
+		l.drop(nil)
+	default:
+		l.drop(fmt.Errorf("%w: %w", ErrLeaseLost, &VerdictError{Kind: verdict.GetKind(), Reason: verdict.GetReason()}))
+	}
+}
