@@ -3,14 +3,22 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const followWaitMs = 30_000
+const (
+	longestFollowWait = 30 * time.Second
+	// However short the delete delay is, a follower sits out a failover.
+	leastFollowPatience = 5 * time.Second
+)
 
 // A Follower keeps a listing current by fetching only what changed. It is for one goroutine at a time,
 // but the listings that it returns never change and may be shared. It takes no pin, so each one's files
@@ -19,6 +27,9 @@ type Follower struct {
 	client  *Client
 	request *tampv1.ListFilesRequest
 	listing *tampv1.Listing
+	// safeUntil is when the delete delay of the latest answer ends.
+	safeUntil   atomic.Pointer[time.Time]
+	deleteDelay time.Duration
 }
 
 // Follow returns a follower of the runs that a request selects. It makes no call, and needs no closing.
@@ -32,21 +43,45 @@ func (f *Follower) Current(ctx context.Context) (*tampv1.Listing, error) { retur
 
 // Next returns a whole listing of a later version than the last, waiting for one if need be. It skips
 // the versions that passed meanwhile. The first call does not wait.
+//
+// It waits for as long as the table is idle. But if the cluster does not answer for half the delete delay, or 5 s if
+// that is longer, it returns [ErrCutOff], since the last listing's files may soon be deleted. It can be called again.
 func (f *Follower) Next(ctx context.Context) (*tampv1.Listing, error) {
+	if f.listing == nil {
+		return f.Current(ctx)
+	}
 	for seen := f.listing.GetCursor(); ; {
-		if listing, err := f.update(ctx, followWaitMs); err != nil || listing.GetCursor() != seen {
+		patient, cancel := context.WithTimeout(ctx, max(f.deleteDelay/2, leastFollowPatience))
+		listing, err := f.update(patient, min(max(f.deleteDelay/4, time.Second/4), longestFollowWait))
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return nil, fmt.Errorf("%w: %w", ErrCutOff, err)
+		}
+		if err != nil || listing.GetCursor() != seen {
 			return listing, err
 		}
 	}
 }
 
-func (f *Follower) update(ctx context.Context, waitMs uint64) (*tampv1.Listing, error) {
+// SafeUntil returns the time until which the files of the latest listing are sure to stay. It moves on while Next
+// waits on an idle table, and stands still while the follower is cut off. Any goroutine may call it.
+func (f *Follower) SafeUntil() time.Time {
+	if until := f.safeUntil.Load(); until != nil {
+		return *until
+	}
+	return time.Time{}
+}
+
+func (f *Follower) update(ctx context.Context, wait time.Duration) (*tampv1.Listing, error) {
+	asked := time.Now()
 	request := proto.CloneOf(f.request)
-	request.Follow, request.Since, request.WaitMs = true, f.listing.GetCursor(), waitMs
+	request.Follow, request.Since, request.WaitMs = true, f.listing.GetCursor(), uint64(wait.Milliseconds())
 	answer, err := f.client.List(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	f.deleteDelay = time.Duration(answer.GetDeleteDelayMs()) * time.Millisecond
+	f.safeUntil.Store(new(asked.Add(f.deleteDelay)))
 	if answer.GetChangesOnly() {
 		answer = &tampv1.Listing{Table: answer.GetTable(), Cursor: answer.GetCursor(), Runs: applyChanges(f.listing.GetRuns(), answer)}
 	}

@@ -34,15 +34,16 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 		},
 		local: func(shard uint32) (err error) {
 			var update catalog.Update
+			head := &tampv1.Listing{}
 			if req.Follow || req.Since != "" {
-				update, err = s.awaitUpdate(ctx, shard, req, stream.Send)
+				update, head.DeleteDelayMs, err = s.awaitUpdate(ctx, shard, req, stream.Send)
 			} else {
 				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.Image() })
 			}
 			if err != nil {
 				return err
 			}
-			return s.sendListing(update, req, stream)
+			return s.sendListing(head, update, req, stream)
 		},
 	}.ofTable(ctx, s, req.Table)
 }
@@ -52,41 +53,41 @@ type changeSignal chan struct{}
 func (s changeSignal) Fire() { close(s) }
 
 // awaitUpdate returns once the table is not at the request's cursor, or the wait is over.
-func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, err error) {
+func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, deleteDelayMs uint64, err error) {
 	since, err := catalog.ParseCursor(req.Since)
 	if err != nil {
-		return update, badRequest(err)
+		return update, deleteDelayMs, badRequest(err)
 	}
 	if req.WaitMs > maxFollowWaitMs {
-		return update, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
+		return update, deleteDelayMs, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
 	}
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {
 		changed := make(changeSignal)
 		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
-			update = c.Follow(t, since)
+			update, deleteDelayMs = c.Follow(t, since), c.Settings().GetDeleteDelayMs()
 			changed, _ = t.Signal(changed).(changeSignal)
 		})
 		left := time.Until(end)
 		if err != nil || update.Cursor != since || left <= 0 {
-			return update, err
+			return update, deleteDelayMs, err
 		}
 		if relayed(ctx) != "" {
 			if err := send(&tampv1.Listing{}); err != nil {
-				return update, err
+				return update, deleteDelayMs, err
 			}
 		}
 		select {
 		case <-changed:
 		case <-time.After(min(left, followRecheck)):
 		case <-ctx.Done():
-			return update, statusOfFault(ctx.Err())
+			return update, deleteDelayMs, statusOfFault(ctx.Err())
 		}
 	}
 }
 
-func (s *Service) sendListing(update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
-	head := &tampv1.Listing{Table: update.Info(), ChangesOnly: update.ChangesOnly}
+func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
+	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

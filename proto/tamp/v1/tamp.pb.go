@@ -676,7 +676,9 @@ type Listing struct {
 	// Disjoint, and in the order of runs.
 	Replaced []*Span `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	// In the first part, if asked for.
-	Sequences     []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
+	// In the first part, for a follower: how long after the request was sent the listing's files are sure to stay.
+	DeleteDelayMs uint64 `protobuf:"varint,90,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,13 @@ func (x *Listing) GetSequences() []*Sequence {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *Listing) GetDeleteDelayMs() uint64 {
+	if x != nil {
+		return x.DeleteDelayMs
+	}
+	return 0
 }
 
 // The runs of one cell from one position to another, both included.
@@ -2173,14 +2182,15 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\xe8\x01\n" +
+	"\b_max_key\"\x90\x02\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
 	"\fchanges_only\x18\x04 \x01(\bR\vchangesOnly\x12)\n" +
 	"\breplaced\x18\x05 \x03(\v2\r.tamp.v1.SpanR\breplaced\x12/\n" +
-	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\"f\n" +
+	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12&\n" +
+	"\x0fdelete_delay_ms\x18Z \x01(\x04R\rdeleteDelayMs\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
