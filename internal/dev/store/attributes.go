@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/s3response"
@@ -77,9 +79,10 @@ func (s shortAttributes) StoreAttribute(staged *os.File, bucket, object, name st
 	}
 	if staged != nil && name == checksumsAttribute {
 		var sums s3response.Checksum
-		if json.Unmarshal(value, &sums) == nil && sums.CRC64NVME != nil {
-			if usual, err := usualChecksums(*sums.CRC64NVME); err == nil && bytes.Equal(value, usual) {
-				name, value = crcAttribute, []byte(*sums.CRC64NVME)
+		if json.Unmarshal(value, &sums) == nil {
+			crc := aws.ToString(cmp.Or(sums.CRC32C, sums.CRC64NVME))
+			if usual, err := usualChecksums(crc); err == nil && bytes.Equal(value, usual) {
+				name, value = crcAttribute, []byte(crc)
 			}
 		}
 	}
@@ -102,7 +105,13 @@ func (s shortAttributes) RetrieveAttribute(file *os.File, bucket, object, name s
 	return nil, err
 }
 
-// usualChecksums is what versitygw records of an object whose writer asked for no other checksum.
+// A CRC32C takes this many characters of base64, and a CRC64NVME more.
+const crc32cLength = 8
+
+// usualChecksums is what versitygw records of an object with one CRC: the CRC32C that Tamp sends, or else the default CRC64NVME.
 func usualChecksums(crc string) ([]byte, error) {
+	if len(crc) == crc32cLength {
+		return json.Marshal(s3response.Checksum{Algorithm: types.ChecksumAlgorithmCrc32c, Type: types.ChecksumTypeFullObject, CRC32C: &crc})
+	}
 	return json.Marshal(s3response.Checksum{Algorithm: types.ChecksumAlgorithmCrc64nvme, Type: types.ChecksumTypeFullObject, CRC64NVME: &crc})
 }
