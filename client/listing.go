@@ -16,11 +16,25 @@ type Snapshot struct {
 	Table *tampv1.Table
 	// Runs are ordered by partition, then window, then oldest first.
 	Runs []*tampv1.Run
-	pin  *Lease
+	// Backup is the id of the backup that the snapshot is of, if it was asked for one.
+	Backup string
+
+	ctx   context.Context
+	close func()
 }
 
 // Snapshot pins a table and lists it. ctx bounds only that. Close the snapshot when done.
+//
+// A snapshot of a backup needs no pin. Its files stay until the backup expires, and then for the delete delay.
 func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
+	if request.GetBackup() != "" {
+		listing, err := c.List(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		open, end := context.WithCancel(c.ctx)
+		return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), Backup: listing.GetBackup(), ctx: open, close: end}, nil
+	}
 	for {
 		pin := &Lease{}
 		if err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}}, pin); err != nil {
@@ -29,7 +43,7 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 		listing, err := c.List(ctx, request)
 		// Another table may have taken the name since the pin.
 		if err == nil && listing.GetTable().GetId() == pin.GetTableId() {
-			return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), pin: pin}, nil
+			return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), ctx: pin.Context(), close: pin.handBack}, nil
 		}
 		if pin.handBack(); err != nil {
 			return nil, err
@@ -39,10 +53,10 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 
 // Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.
 // Files may be deleted from then on.
-func (s *Snapshot) Context() context.Context { return s.pin.Context() }
+func (s *Snapshot) Context() context.Context { return s.ctx }
 
 // Close releases the pin.
-func (s *Snapshot) Close() { s.pin.handBack() }
+func (s *Snapshot) Close() { s.close() }
 
 // List returns one version of a table, which includes everything acknowledged before the call.
 // It takes no pin, so its files are safe only for the cluster's delete delay.

@@ -175,6 +175,9 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		if len(in.RestoredAs) > 0 {
 			state += ", restored as " + strings.Join(in.RestoredAs, " and ")
 		}
+		if in.Copies > 0 {
+			state += ", being copied to " + plural(in.Copies, "table")
+		}
 		if in.Exported {
 			state += ", exported"
 		}
@@ -279,6 +282,9 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		if len(in.RestoredAs) > 0 && !c.Restored {
 			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
 				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
+		}
+		if in.Copies > 0 && !c.Restored {
+			return fmt.Errorf(`nothing was deleted: a table is being restored from %s; finish that, end it with "tamp table restore --cancel", or add --restored`, in.ID)
 		}
 		if in.Exported && !c.Exported {
 			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster from deleting the manifest's files; "+

@@ -143,6 +143,9 @@ func exportImage(image *catalog.Image, w *manifest.Writer) error {
 	if image.Info().GetImporting() {
 		return errors.New("its own import was unfinished: name the other tables")
 	}
+	if image.Spec().GetRestoring() != "" {
+		return errors.New("its own restore was unfinished: name the other tables")
+	}
 	err := w.Table(image.Info(), slices.Collect(image.Sequences))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))

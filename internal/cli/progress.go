@@ -20,10 +20,12 @@ const (
 
 // A progressBar counts files. It is safe for concurrent use.
 type progressBar struct {
-	out         io.Writer
-	what        string
-	total       int
-	terminal    bool
+	out      io.Writer
+	what     string
+	total    int
+	terminal bool
+	// slow is for work of which even a little takes long.
+	slow        bool
 	mu          sync.Mutex
 	done, shown int
 }
@@ -36,12 +38,12 @@ func newProgressBar(out io.Writer, what string, total int) *progressBar {
 func (b *progressBar) add(n int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.done += n
+	b.done = min(b.done+n, b.total)
 	steps, layout := loggedSteps, "%s\n"
 	if b.terminal {
 		steps, layout = drawnSteps, "\r%s"
 	}
-	if b.total >= minBarTotal && b.done*steps/b.total > b.shown {
+	if (b.total >= minBarTotal || b.slow) && b.done*steps/b.total > b.shown {
 		b.shown = b.done * steps / b.total
 		bar := strings.Repeat("#", b.done*barWidth/b.total)
 		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, count(b.done), count(b.total), b.what))

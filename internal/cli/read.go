@@ -19,6 +19,7 @@ import (
 
 type filterFlags struct {
 	cellFlags
+	Backup string `placeholder:"ID" commandLineOnly:"" help:"The table as this backup has it: an id, or \"latest\"."`
 	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
 	MinKey string `placeholder:"KEY" anyBytes:"" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
 	MaxKey string `placeholder:"KEY" anyBytes:"" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
@@ -34,6 +35,7 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 	cells := f.cells()
 	return &tampv1.ListFilesRequest{
 		Table:     table,
+		Backup:    f.Backup,
 		Partition: cells.Partition,
 		MinWindow: cells.MinWindow,
 		MaxWindow: cells.MaxWindow,

@@ -23,6 +23,7 @@ type tableCmd struct {
 	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
+	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what a backup has of one."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
 	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
 }
@@ -136,7 +137,11 @@ func (c *tableListCmd) Run(ctx context.Context, out *console) error {
 		}
 		g := newGrid(out.stdout, "TABLE", "FORMAT", "RULE", "FILES", "SIZE", "BACKLOG", "JOBS")
 		for _, t := range tables {
-			g.row(t.Spec.Name, t.Spec.Format, mergeRule(t), count(t.Files), byteSize(t.Bytes), count(t.BacklogRuns), count(t.Jobs))
+			name := t.Spec.Name
+			if t.Spec.Restoring != "" {
+				name += " (being restored)"
+			}
+			g.row(name, t.Spec.Format, mergeRule(t), count(t.Files), byteSize(t.Bytes), count(t.BacklogRuns), count(t.Jobs))
 		}
 		return g.flush()
 	})
@@ -207,6 +212,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	}
 	if t.UnneededFiles > 0 {
 		g.row("unneeded", plural(t.UnneededFiles, "imported file")+`; see "tamp unneeded"`)
+	}
+	if t.Spec.Restoring != "" {
+		g.row("restore", `unfinished, so readers and writers are refused; run "tamp table restore" again`)
 	}
 	if t.Importing {
 		g.row("import", `unfinished, so writers are refused; run "tamp import" again`)

@@ -104,7 +104,7 @@ class Client:
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {sorted_by}")
             if not declared and int(current["files"]):
                 with self.snapshot(table) as snapshot:
-                    wider = admit(_columns_of_files(snapshot.files, self._stores.of(snapshot._pin.granted)), columns)
+                    wider = admit(_columns_of_files(snapshot.files, snapshot._store), columns)
             else:
                 wider = admit(declared, columns)
             if wider == declared:
@@ -200,16 +200,27 @@ class Client:
         return verdict
 
     def snapshot(
-        self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None
+        self,
+        table: str,
+        *,
+        partition: str | None = None,
+        min_window: int | None = None,
+        max_window: int | None = None,
+        backup: str | None = None,
     ) -> Snapshot:
-        """Pins and lists a version that has every append acknowledged so far. Close it when done."""
-        filters = {"partition": partition, "min_window": min_window, "max_window": max_window}
+        """Pins and lists a version that has every append acknowledged so far. Close it when done.
+
+        With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
+        """
+        if backup == "":
+            raise ValueError('backup is an id, or "latest"')
+        filters = {"partition": partition, "min_window": min_window, "max_window": max_window, "backup": backup}
         query = urlencode({name: value for name, value in filters.items() if value is not None})
-        pin = Lease(self._nodes, _path(table) + "/pins")
+        pin = None if backup else Lease(self._nodes, _path(table) + "/pins")
         try:
             parts = [line["result"] for line in self._nodes.stream("GET", f"{_path(table)}/files?{query}")]
-            store, listed = self._stores.of(pin.granted), parts[0]["table"]
-            if listed["id"] != pin.granted["table_id"]:
+            store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
+            if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
             files = [
                 File(
@@ -223,7 +234,8 @@ class Client:
             declared = declared or _columns_of_files(files, store)
             return Snapshot(pin, store, table, int(listed["version"]), schema_of(declared), files)
         except BaseException:
-            pin.close()
+            if pin:
+                pin.close()
             raise
 
 

@@ -29,22 +29,26 @@ class Snapshot:
     """One version of a table, from Client.snapshot. Its files stay in the store until it is closed."""
 
     def __init__(
-        self, pin: Lease, store: Store, table: str, version: int, schema: pa.Schema, files: list[File]
+        self, pin: Lease | None, store: Store, table: str, version: int, schema: pa.Schema, files: list[File]
     ) -> None:
         self.table = table
         self.version = version
         self.schema = schema
         self.files = files
         self.filesystem = store.filesystem
+        self._store = store
+        # A snapshot of a backup has none.
         self._pin = pin
+        self._closed = False
 
     def dataset(self) -> ds.Dataset:
         """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
         return self._dataset(self.schema)
 
     def _dataset(self, schema: pa.Schema) -> ds.Dataset:
-        if self._pin.closed or self._pin.lost:
-            cause = "is closed" if self._pin.closed else f"lost its pin ({self._pin.lost})"
+        lost = self._pin and self._pin.lost
+        if self._closed or lost:
+            cause = "is closed" if self._closed else f"lost its pin ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
         return files_dataset(((file.path, file.bytes) for file in self.files), schema, self.filesystem)
 
@@ -58,12 +62,14 @@ class Snapshot:
         return connection.register(self.table, duckdb_relation(connection, dataset))
 
     def close(self) -> None:
-        self._pin.close()
+        self._closed = True
+        if self._pin:
+            self._pin.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        if error and self._pin.lost:
+        if error and self._pin and self._pin.lost:
             error.add_note(f"The snapshot had lost its pin ({self._pin.lost}), so its files may be gone.")
         self.close()

@@ -179,6 +179,17 @@ def test_part_of_a_listing_is_not_used(rest: bytes) -> None:
         _nodes._decode(200, b'{"result":{"runs":[]}}\n' + rest)
 
 
+def test_a_snapshot_of_a_backup_outlives_its_table(client: tamp.Client, command: Command, events: str) -> None:
+    client.append(events, ROWS)
+    backup = command("backup", "create").strip()
+    client.append(events, ROWS)
+    assert "dropped" in command("table", "drop", events, "--yes")
+    with client.snapshot(events, backup=backup) as snapshot:
+        assert snapshot.dataset().to_table() == ROWS.sort_by("k")
+    with pytest.raises(tamp.RefusedError, match="has no table"):
+        client.snapshot("never made", backup="latest")
+
+
 def test_a_closed_snapshot_gives_no_dataset(client: tamp.Client, events: str) -> None:
     with client.snapshot(events) as snapshot:
         pass

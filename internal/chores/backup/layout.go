@@ -4,6 +4,7 @@
 //	ROOT/backups/ID/saved-K-BYTES      the store has acknowledged that part; these go once the backup is complete
 //	ROOT/backups/ID/complete           written last and deleted first
 //	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
+//	ROOT/backups/ID/copying-HASH       a table is being restored from it, so it does not expire
 //	ROOT/backups/ID/exported           a manifest names its files, so it does not expire
 //
 // A backup's files are held from the log entry at which each shard is frozen, until its objects are gone.
@@ -110,6 +111,8 @@ type Info struct {
 	// The ids of the clusters that were restored from it.
 	RestoredAs []string
 	Exported   bool
+	// How many tables are being restored from it.
+	Copies int
 
 	parts  uint32
 	marked bool
@@ -130,7 +133,7 @@ func (in Info) hasParts() bool { return in.parts > 0 && in.parts == in.Shards }
 func (in Info) Complete() bool { return in.marked && in.hasParts() }
 
 // Claimed reports whether something besides the backup's own cluster needs its files.
-func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported }
+func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported || in.Copies > 0 }
 
 // add ignores an object that Tamp did not name.
 func (in *Info) add(name string, object s3store.Entry) {
@@ -141,6 +144,8 @@ func (in *Info) add(name string, object s3store.Entry) {
 		in.marked = true
 	case name == exportedName:
 		in.Exported = true
+	case strings.HasPrefix(name, copyingPrefix):
+		in.Copies++
 	case restored:
 		in.RestoredAs = append(in.RestoredAs, cluster)
 	case shard < shards && name == partName(shard, shards):

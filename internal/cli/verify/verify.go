@@ -115,7 +115,7 @@ func (v *verifier) report(findings ...Finding) {
 func (v *verifier) table(ctx context.Context, name string) error {
 	askCtx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
-	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name})
+	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name, Unfinished: true})
 	if err != nil {
 		return err
 	}
@@ -314,7 +314,7 @@ func (v *verifier) reportIfLive(ctx context.Context, table string, suspects []Fi
 	}
 	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
-	listing, err := v.Client.List(ctx, &tampv1.ListFilesRequest{Table: table})
+	listing, err := v.Client.List(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true})
 	live := filesOf(listing.GetRuns())
 	v.report(slices.DeleteFunc(suspects, func(f Finding) bool { return live[f.Path] == nil })...)
 	return err

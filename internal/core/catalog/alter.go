@@ -60,6 +60,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	encoded, _ := req.MarshalVT() // It came out of an entry.
 	fingerprint := xxhash.Sum64(encoded)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
+	if req.GetRestored() {
+		spec.Restoring = ""
+	}
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
 	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {

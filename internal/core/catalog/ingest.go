@@ -45,6 +45,9 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
+	if restorer := t.spec.GetRestoring(); restorer != "" && req.GetProducer() != restorer {
+		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
+	}
 	if dropped(req.GetDrops()) {
 		return invalid("an ingest has no inputs, so it can drop no rows")
 	}

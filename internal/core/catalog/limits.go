@@ -216,7 +216,8 @@ func checkSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
 	}
 	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
-		checkText("the format's options", spec.GetFormatOptions(), maxOptionsBytes), checkPolicy(spec.GetPolicy()))
+		checkText("the format's options", spec.GetFormatOptions(), maxOptionsBytes), checkPolicy(spec.GetPolicy()),
+		checkText("the restoring producer", spec.GetRestoring(), maxLabelBytes))
 }
 
 func checkPolicy(p *tampv1.Policy) error {

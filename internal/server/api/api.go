@@ -34,6 +34,7 @@ type Service struct {
 	certificate  Certificate
 	longListings listingShares
 	pieces       pieceMemo
+	backups      backupCache
 	watch        watch
 }
 

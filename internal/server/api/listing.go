@@ -24,6 +24,9 @@ const (
 // ListFiles implements tampv1.TampServer.
 func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
 	ctx := stream.Context()
+	if req.Backup != "" {
+		return s.listBackup(req, stream)
+	}
 	return read[tampv1.Listing]{
 		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,
 		send: func(part *tampv1.Listing) error {
@@ -86,7 +89,12 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	}
 }
 
+// sendListing completes head, and sends it as the start of the first part.
 func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
+	if update.Spec().GetRestoring() != "" && !filter.Unfinished {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			fmt.Sprintf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, filter.Table))
+	}
 	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()

@@ -204,7 +204,7 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint6
 		send: func(part *tampv1.ListTablesResponse) error {
 			for _, table := range part.GetTables() {
 				name := table.GetSpec().GetName()
-				listing.request = &tampv1.ListFilesRequest{Table: name}
+				listing.request = &tampv1.ListFilesRequest{Table: name, Unfinished: true}
 				if err := listing.ofTable(ctx, s, name); err != nil && status.Code(err) != codes.NotFound {
 					return err
 				}

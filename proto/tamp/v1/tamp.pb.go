@@ -557,7 +557,12 @@ type ListFilesRequest struct {
 	// With since: how long to wait for a newer version. At most 60 s.
 	WaitMs uint64 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Also give every producer's sequence, as of the same version.
-	Sequences     bool `protobuf:"varint,10,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences bool `protobuf:"varint,10,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	// List the table as this backup has it: an id, or "latest". The table need not exist now, and it cannot be followed.
+	// The files stay until the backup expires, and then for the delete delay.
+	Backup string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Also list a table that is still being restored.
+	Unfinished    bool `protobuf:"varint,121,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +667,20 @@ func (x *ListFilesRequest) GetSequences() bool {
 	return false
 }
 
+func (x *ListFilesRequest) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *ListFilesRequest) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -679,6 +698,9 @@ type Listing struct {
 	Sequences []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
 	// In the first part, for a follower: how long after the request was sent the listing's files are sure to stay.
 	DeleteDelayMs uint64 `protobuf:"varint,90,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
+	// In the first part of a backup's listing: the backup's id, and the store that its files are in.
+	Backup        string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
+	Store         *Store `protobuf:"bytes,121,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +782,20 @@ func (x *Listing) GetDeleteDelayMs() uint64 {
 		return x.DeleteDelayMs
 	}
 	return 0
+}
+
+func (x *Listing) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *Listing) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 // The runs of one cell from one position to another, both included.
@@ -1040,7 +1076,9 @@ type AlterTableRequest struct {
 	// Merges the runs that these cells now have, without waiting for more or similar ones.
 	Merge *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	// A request that would leave a table exported, and its deleting on, is a conflict.
-	Exported      *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
+	Exported *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
+	// Ends the table's restore, so that anyone may read and write it.
+	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1193,13 @@ func (x *AlterTableRequest) GetMerge() *Cells {
 func (x *AlterTableRequest) GetExported() bool {
 	if x != nil && x.Exported != nil {
 		return *x.Exported
+	}
+	return false
+}
+
+func (x *AlterTableRequest) GetRestored() bool {
+	if x != nil {
+		return x.Restored
 	}
 	return false
 }
@@ -2160,7 +2205,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\fBatchRequest\x12#\n" +
 	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\":\n" +
 	"\rBatchResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xf8\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xb0\x03\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2174,7 +2219,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05since\x18\b \x01(\tR\x05since\x12\x17\n" +
 	"\await_ms\x18\t \x01(\x04R\x06waitMs\x12\x1c\n" +
 	"\tsequences\x18\n" +
-	" \x01(\bR\tsequencesB\f\n" +
+	" \x01(\bR\tsequences\x12\x16\n" +
+	"\x06backup\x18x \x01(\tR\x06backup\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18y \x01(\bR\n" +
+	"unfinishedB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -2182,7 +2231,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\x90\x02\n" +
+	"\b_max_key\"\xce\x02\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
@@ -2190,7 +2239,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\fchanges_only\x18\x04 \x01(\bR\vchangesOnly\x12)\n" +
 	"\breplaced\x18\x05 \x03(\v2\r.tamp.v1.SpanR\breplaced\x12/\n" +
 	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12&\n" +
-	"\x0fdelete_delay_ms\x18Z \x01(\x04R\rdeleteDelayMs\"f\n" +
+	"\x0fdelete_delay_ms\x18Z \x01(\x04R\rdeleteDelayMs\x12\x16\n" +
+	"\x06backup\x18x \x01(\tR\x06backup\x12$\n" +
+	"\x05store\x18y \x01(\v2\x0e.tamp.v1.StoreR\x05store\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
@@ -2211,7 +2262,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01B\r\n" +
-	"\v_dropped_id\"\xfe\x03\n" +
+	"\v_dropped_id\"\x9a\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2225,7 +2276,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
-	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01B\x11\n" +
+	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12\x1a\n" +
+	"\brestored\x18x \x01(\bR\brestoredB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\v\n" +
 	"\t_exported\"p\n" +
@@ -2387,28 +2439,29 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Table)(nil),                   // 42: tamp.v1.Table
 	(*Run)(nil),                     // 43: tamp.v1.Run
 	(*Sequence)(nil),                // 44: tamp.v1.Sequence
-	(*Sketch)(nil),                  // 45: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 46: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 47: tamp.v1.Policy
-	(*Retention)(nil),               // 48: tamp.v1.Retention
-	(*Cells)(nil),                   // 49: tamp.v1.Cells
-	(*Job)(nil),                     // 50: tamp.v1.Job
-	(*Genesis)(nil),                 // 51: tamp.v1.Genesis
-	(*Settings)(nil),                // 52: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 53: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 54: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 55: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 56: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 57: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 58: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 59: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 60: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 61: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 62: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 63: tamp.v1.Credential
-	(*CredentialList)(nil),          // 64: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 65: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 66: tamp.v1.ClusterStatus
+	(*Store)(nil),                   // 45: tamp.v1.Store
+	(*Sketch)(nil),                  // 46: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 47: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 48: tamp.v1.Policy
+	(*Retention)(nil),               // 49: tamp.v1.Retention
+	(*Cells)(nil),                   // 50: tamp.v1.Cells
+	(*Job)(nil),                     // 51: tamp.v1.Job
+	(*Genesis)(nil),                 // 52: tamp.v1.Genesis
+	(*Settings)(nil),                // 53: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 54: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 55: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 56: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 57: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 58: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 59: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 60: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 61: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 62: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 63: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 64: tamp.v1.Credential
+	(*CredentialList)(nil),          // 65: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 66: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 67: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2430,86 +2483,87 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	43, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
 	44, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	42, // 19: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	45, // 20: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	46, // 21: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	47, // 22: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	48, // 23: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	49, // 24: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	14, // 25: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	49, // 26: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	49, // 27: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	42, // 28: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	50, // 29: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 30: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	19, // 31: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	51, // 32: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	52, // 33: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 34: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	31, // 35: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	32, // 36: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	33, // 37: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	34, // 38: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	35, // 39: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	36, // 40: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 41: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	7,  // 42: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	10, // 43: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12, // 44: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13, // 45: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	15, // 46: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 47: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 48: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 49: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 50: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	53, // 51: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	54, // 52: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	55, // 53: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	56, // 54: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	57, // 55: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	58, // 56: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	59, // 57: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	22, // 58: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	26, // 59: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	27, // 60: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	28, // 61: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	29, // 62: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	30, // 63: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 64: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	39, // 65: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	39, // 66: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	39, // 67: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	40, // 68: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	40, // 69: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	40, // 70: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 71: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 72: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 73: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	42, // 74: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	42, // 75: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	42, // 76: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 77: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 78: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	42, // 79: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 80: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	60, // 81: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	61, // 82: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	42, // 83: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	62, // 84: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	63, // 85: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	63, // 86: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	64, // 87: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 88: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	65, // 89: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	52, // 90: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	65, // 91: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	65, // 92: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	66, // 93: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	64, // [64:94] is the sub-list for method output_type
-	34, // [34:64] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	45, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	42, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	46, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	47, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	48, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	49, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	50, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	50, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	50, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	42, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	51, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	52, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	53, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	31, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	32, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	33, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	34, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	35, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	36, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12, // 45: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13, // 46: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	15, // 47: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	54, // 52: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	55, // 53: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	56, // 54: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	57, // 55: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	58, // 56: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	59, // 57: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	60, // 58: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	22, // 59: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	26, // 60: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	27, // 61: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	28, // 62: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	29, // 63: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	30, // 64: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 65: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	39, // 66: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	39, // 67: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	39, // 68: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	40, // 69: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	40, // 70: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	40, // 71: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 72: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 73: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 74: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	42, // 75: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	42, // 76: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	42, // 77: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 78: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 79: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	42, // 80: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 81: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	61, // 82: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	62, // 83: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	42, // 84: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	63, // 85: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	64, // 86: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	64, // 87: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	65, // 88: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 89: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	66, // 90: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	53, // 91: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	66, // 92: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	66, // 93: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	67, // 94: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	65, // [65:95] is the sub-list for method output_type
+	35, // [35:65] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }

@@ -1,0 +1,302 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A restore keeps no state of its own. It is a producer, whose name says which backup and table it copies, and whose
+// sequence counts the batches that are committed. So it can be killed anywhere, and two can even run at once.
+const restorerPrefix = "restore "
+
+const (
+	// A batch is what an interruption can waste. A restore that is under way counts on these staying as they are.
+	restoreBatchFiles    = 500
+	restoreBatchBytes    = 8 << 30
+	restoreBatchMetadata = 512 << 10
+	parallelCopies       = 16
+	// A batch whose lease is lost is copied again, this often in all.
+	restoreTries = 3
+)
+
+type tableRestoreCmd struct {
+	Table  string `arg:"" help:"The table's name in the backup."`
+	Backup string `placeholder:"ID" required:"" commandLineOnly:"" help:"An id, or \"latest\"."`
+	As     string `placeholder:"NAME" commandLineOnly:"" help:"The new table's name, which must be free. Default: the same."`
+	Cancel bool   `commandLineOnly:"" help:"Give up an unfinished restore: drop what it has made, and let the backup expire."`
+	connectFlags
+}
+
+func (*tableRestoreCmd) Help() string {
+	return "It copies the objects inside the store, on the running cluster. If it is interrupted, run it again. The new table's merging is left paused."
+}
+
+// A tableRestore is one run of the command.
+type tableRestore struct {
+	conn  *connection
+	vault backups
+	from  backup.Info
+	// name and table are the new table's. table is nil until that exists.
+	name  string
+	table *tampv1.Table
+}
+
+func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
+	return c.stream(ctx, func(conn *connection) error {
+		vault, err := vaultFlags{}.openBeside(conn.node)
+		if err != nil {
+			return err
+		}
+		defer vault.Close()
+		r := &tableRestore{conn: conn, vault: vault, name: cmp.Or(c.As, c.Table)}
+		if err := r.find(ctx, c.Backup); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		if c.Cancel {
+			return r.cancel(ctx, out)
+		}
+		image, err := vault.LoadTable(ctx, r.from, c.Table)
+		if err == nil && (image.Info().GetImporting() || image.Spec().GetRestoring() != "") {
+			err = errors.New("the backup was made while the table was still being filled; use a later one")
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		if err := r.run(ctx, out, image); err != nil {
+			return err
+		}
+		return r.report(out, image)
+	})
+}
+
+// find looks up the new table and the backup. A restore that is under way stays with its backup, though a later one is now the latest.
+func (r *tableRestore) find(ctx context.Context, backupName string) (err error) {
+	asking, cancel := r.conn.bound(ctx)
+	defer cancel()
+	r.table, err = r.conn.GetTable(asking, r.name)
+	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return err
+	}
+	if words := strings.Fields(r.table.GetSpec().GetRestoring()); len(words) > 1 && backupName == "latest" {
+		backupName = words[1]
+	}
+	r.from, err = r.vault.find(ctx, backupName)
+	return err
+}
+
+func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Image) error {
+	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.from.ID, image.ID())
+	batches := batchesOf(image)
+	var committed uint64
+	if r.table != nil {
+		asking, cancel := r.conn.bound(ctx)
+		defer cancel()
+		var err error
+		if committed, err = r.conn.Sequence(asking, r.name, producer); err != nil {
+			return err
+		}
+		switch restoring := r.table.Spec.Restoring; {
+		case restoring == "" && committed == uint64(len(batches)):
+			return r.release(ctx) // An earlier run may have been killed just before this.
+		case restoring != producer:
+			return fmt.Errorf("nothing was changed: table %q exists. Give the copy another name with --as, or drop that table first", r.name)
+		}
+	}
+	if err := r.vault.ClaimForCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name); err != nil {
+		return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
+	}
+	var err error
+	if committed == 0 {
+		err = r.create(ctx, image, producer)
+	}
+	if err == nil {
+		err = r.fill(ctx, out, producer, batches, committed)
+	}
+	if err == nil {
+		asking, cancel := r.conn.bound(ctx)
+		defer cancel()
+		request := alterationOf(r.table)
+		request.Restored = true
+		_, err = r.conn.AlterTable(asking, request)
+	}
+	if err == nil {
+		err = r.release(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe restore is unfinished. Run the same command again to go on, or add --cancel to give it up", err)
+	}
+	return nil
+}
+
+// batchesOf cuts the table's runs into commits, in order. A table with no runs has one batch, which records the restore.
+func batchesOf(image *catalog.Image) [][]*tampv1.Run {
+	batches := make([][]*tampv1.Run, 1)
+	var files, metadata int
+	var bytes uint64
+	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		if files > 0 && (files+len(run.Files) > restoreBatchFiles || metadata+run.SizeVT() > restoreBatchMetadata || bytes > restoreBatchBytes) {
+			batches, files, metadata, bytes = append(batches, nil), 0, 0, 0
+		}
+		files, metadata = files+len(run.Files), metadata+run.SizeVT()
+		for _, f := range run.Files {
+			bytes += f.Bytes
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], proto.CloneOf(run))
+		return true
+	})
+	return batches
+}
+
+func producersOf(image *catalog.Image) []*tampv1.Sequence {
+	return slices.DeleteFunc(slices.Collect(image.Sequences), func(s *tampv1.Sequence) bool { return strings.HasPrefix(s.Producer, restorerPrefix) })
+}
+
+// create makes the table, pauses its merging and gives it the backup's producers. Each step is safe to repeat.
+func (r *tableRestore) create(ctx context.Context, image *catalog.Image, producer string) (err error) {
+	ctx, cancel := r.conn.bound(ctx)
+	defer cancel()
+	if r.table == nil {
+		spec := proto.CloneOf(image.Spec())
+		spec.Name, spec.Restoring = r.name, producer
+		if r.table, err = r.conn.CreateTable(ctx, spec); err != nil {
+			return err
+		}
+	}
+	pause := alterationOf(r.table)
+	pause.MergingPaused = new(true)
+	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
+		return err
+	}
+	for sequences := range slices.Chunk(producersOf(image), importBatchSequences) {
+		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Sequences: sequences}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *tableRestore) fill(ctx context.Context, out *console, producer string, batches [][]*tampv1.Run, committed uint64) error {
+	store, err := openStore(r.conn.node)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	left := 0
+	for _, run := range slices.Concat(batches[committed:]...) {
+		left += len(run.Files)
+	}
+	bar := newProgressBar(out.stderr, "copied", left)
+	bar.slow = true
+	defer bar.end()
+	for sequence := committed + 1; sequence <= uint64(len(batches)); sequence++ {
+		for try := 1; ; try++ {
+			err := r.copyBatch(ctx, store, producer, sequence, batches[sequence-1], bar)
+			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+				break
+			}
+			if try == restoreTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, producer string, sequence uint64, batch []*tampv1.Run, bar *progressBar) error {
+	asking, cancel := r.conn.bound(ctx)
+	defer cancel()
+	ingest, err := r.conn.BeginIngest(asking, r.name)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	if ingest.TableId != r.table.Id {
+		return fmt.Errorf("table %q was dropped meanwhile", r.name)
+	}
+	objects, err := store.At(ingest.Location())
+	if err != nil {
+		return err
+	}
+	group, copying := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCopies)
+	runs, named := make([]*tampv1.Run, len(batch)), 0
+	for i, old := range batch {
+		runs[i] = &tampv1.Run{Partition: old.Partition, Window: old.Window}
+		for _, f := range old.Files {
+			file := proto.CloneOf(f)
+			file.Path = ingest.Path(fmt.Sprint(named) + plainExtension.FindString(path.Ext(f.Path)))
+			runs[i].Files, named = append(runs[i].Files, file), named+1
+			group.Go(func() error {
+				if err := objects.(*s3store.Store).Copy(copying, f.Path, file.Path, int64(f.Bytes)); err != nil {
+					return err
+				}
+				ingest.Progress()
+				bar.add(1)
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	committing, cancel := r.conn.bound(ctx)
+	defer cancel()
+	_, err = ingest.CommitSequence(committing, producer, sequence, runs...)
+	return err
+}
+
+func (r *tableRestore) release(ctx context.Context) error {
+	return r.vault.EndCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name)
+}
+
+func (r *tableRestore) cancel(ctx context.Context, out *console) error {
+	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.from.ID.String()) {
+		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.from.ID)
+	}
+	// The claim goes first, since only the table says which backup "latest" was.
+	if err := r.release(ctx); err != nil {
+		return err
+	}
+	if r.table != nil {
+		ctx, cancel := r.conn.bound(ctx)
+		defer cancel()
+		if err := r.conn.DropTable(ctx, r.name, r.table.Id); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(out.stdout, "The restore of %s is given up.\n", printable(r.name))
+	return nil
+}
+
+func (r *tableRestore) report(out *console, image *catalog.Image) error {
+	was := image.Info()
+	fmt.Fprintf(out.stdout, "Table %s has the %s in %s that %s had in backup %s.\n",
+		printable(r.name), plural(was.Rows, "row"), plural(was.Files, "file"), printable(was.Spec.Name), r.from.ID)
+	fmt.Fprintln(out.stdout, `Its merging is paused until "tamp resume".`)
+	if was.Retention != nil {
+		fmt.Fprintf(out.stdout, "It had a retention of %v, which is off. To drop what has expired, use \"tamp table retain\".\n", period(was.Retention.Seconds))
+	}
+	producers := producersOf(image)
+	if len(producers) == 0 {
+		return nil
+	}
+	g := newGrid(out.stdout, "PRODUCER", "REPLAY FROM")
+	for _, s := range producers {
+		g.row(s.Producer, s.Last+1)
+	}
+	return g.flush()
+}
