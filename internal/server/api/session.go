@@ -38,6 +38,7 @@ type session struct {
 	door    *node.Session
 	// Each holds at most one signal: the writer has work; the reader may have room.
 	work, room chan struct{}
+	retries    retrySchedule // Only the writer uses it.
 
 	mu sync.Mutex
 	// What each call at the door counts for, by id.
@@ -241,6 +242,9 @@ func (se *session) write() error {
 		readErr, unanswered := se.readErr, se.load.calls
 		se.mu.Unlock()
 		signal(se.room)
+		for _, o := range batch.outcomes {
+			se.retries.spread(o.Refusal)
+		}
 
 		if batch.due || len(batch.refused) > 0 {
 			if err := se.send(&batch); err != nil {
