@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -22,10 +23,12 @@ type savedBackup struct {
 	paths map[string]bool
 	// What it names must stay while it is complete, and from an export until an operator begins to delete it.
 	complete, exported bool
+	// A backup is forfeit if the store loses it before the register calls it complete, and so before anybody is told of it.
+	forfeit bool
 }
 
 func (w *world) vault() *backup.Vault {
-	return backup.NewVault(bucket{w}, w.plan.genesis.GetSettings())
+	return backup.NewVault(bucket{w, true}, w.plan.genesis.GetSettings())
 }
 
 func startArchivist(c *client) {
@@ -85,7 +88,7 @@ func (w *world) reviewBackups(changed string) {
 		}
 		saved := w.store.backups[in.ID]
 		saved.complete = true
-		if was[in.ID] || w.plan.overrides {
+		if was[in.ID] {
 			continue
 		}
 		for path := range saved.paths {
@@ -116,10 +119,21 @@ func (w *world) pathsIn(in backup.Info) map[string]bool {
 	return paths
 }
 
-// checkNotBackedUp precedes a deletion. A hold may be lost with the history that an override gives up.
+// forfeitRunningBackups follows the start of a storeLoss.
+func (w *world) forfeitRunningBackups() {
+	for id, saved := range w.store.backups {
+		saved.forfeit = saved.forfeit || !slices.ContainsFunc(w.hostsOf(w.groups[catalog.BackupShard]), func(h *host) bool {
+			return slices.ContainsFunc(h.shard.Catalog().Backups().GetHolds(), func(hold *wire.BackupHold) bool {
+				return backup.IDOf(hold) == id && hold.GetState() != wire.BackupState_BACKUP_STATE_RUNNING
+			})
+		})
+	}
+}
+
+// checkNotBackedUp precedes a deletion.
 func (w *world) checkNotBackedUp(path string) {
 	for id, saved := range w.store.backups {
-		if !saved.complete && !saved.exported || w.plan.overrides {
+		if !saved.complete && !saved.exported || saved.forfeit {
 			continue
 		}
 		w.reach("checked: deletes beside a backup")

@@ -19,7 +19,27 @@ var errStoreDown = errors.New("the store is down")
 
 // A bucket is the store as the shipped chores see it: a collector.Store and a backup.Store. Requests from a routine
 // take time and can fail. The simulator's own, from outside any routine, are answered at once.
-type bucket struct{ w *world }
+type bucket struct {
+	w *world
+	// An operator's bucket shows the real store, even during a storeLoss.
+	operator bool
+}
+
+// own returns one of the coordinators' own objects.
+func (b bucket) own(path string) (data []byte, found bool) {
+	if data, found = b.loss().revived[path]; found {
+		return data, true
+	}
+	data, found = b.w.store.own[path]
+	return data, found && !b.loss().hidden[path]
+}
+
+func (b bucket) loss() storeLoss {
+	if b.operator || b.w.store.loss == nil {
+		return storeLoss{}
+	}
+	return *b.w.store.loss
+}
 
 // request carries out one request, between two waits. Any time may pass in either, as for a process that is
 // paused. A request that was carried out may still be reported as failed.
@@ -57,25 +77,25 @@ func (b bucket) dawdle() error {
 
 func (b bucket) Stat(_ context.Context, path string) (size int64, err error) {
 	found := false
-	err = b.request(func() { size, found = b.w.store.sizeOf(path) })
+	err = b.request(func() { size, found = b.sizeOf(path) })
 	if err == nil && !found {
 		err = fs.ErrNotExist
 	}
 	return size, err
 }
 
-func (s *store) sizeOf(path string) (size int64, found bool) {
-	if o := s.objects[path]; o != nil {
-		return int64(o.size()), true
+func (b bucket) sizeOf(path string) (size int64, found bool) {
+	if o := b.w.store.objects[path]; o != nil {
+		return int64(o.size()), !b.loss().hidden[path]
 	}
-	data, found := s.own[path]
+	data, found := b.own(path)
 	return int64(len(data)), found
 }
 
 func (b bucket) Get(_ context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	var data []byte
 	found := false
-	if err := b.request(func() { data, found = b.w.store.own[path] }); err != nil {
+	if err := b.request(func() { data, found = b.own(path) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -89,16 +109,18 @@ func (b bucket) List(_ context.Context, prefix, after string) (page []s3store.En
 		s := &b.w.store
 		var paths []string
 		add := func(path string) bool {
-			if path > after && strings.HasPrefix(path, prefix) {
+			if path > after && strings.HasPrefix(path, prefix) && !b.loss().hidden[path] {
 				paths = append(paths, path)
 			}
 			return true
 		}
 		maps.Keys(s.objects)(add)
 		maps.Keys(s.own)(add)
+		maps.Keys(b.loss().revived)(add)
 		slices.Sort(paths)
+		paths = slices.Compact(paths)
 		for _, path := range paths[:min(len(paths), s3store.PageSize)] {
-			size, _ := s.sizeOf(path)
+			size, _ := b.sizeOf(path)
 			page = append(page, s3store.Entry{Path: path, Bytes: size})
 		}
 	})
@@ -133,6 +155,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 	return b.request(func() {
 		b.w.logf("%s is put", path)
 		b.w.store.own[path] = data
+		b.w.noteChange(path, nil)
 		b.w.reviewBackups(path)
 	})
 }
@@ -140,11 +163,17 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]error) {
 	err := b.request(func() {
 		for _, path := range paths {
+			if b.loss().hidden[path] {
+				continue
+			}
 			if !check.IsOwnRecord(root, path) {
 				b.w.remove(path)
 				continue
 			}
 			b.w.logf("%s is deleted", path)
+			if data, found := b.own(path); found {
+				b.w.noteChange(path, append([]byte{}, data...))
+			}
 			delete(b.w.store.own, path)
 			b.w.reviewBackups(path)
 		}

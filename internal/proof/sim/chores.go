@@ -26,7 +26,7 @@ var (
 type choreHost struct{ h *host }
 
 func startChores(h *host) {
-	c, log, store := choreHost{h}, slog.New(slog.DiscardHandler), bucket{h.world}
+	c, log, store := choreHost{h}, slog.New(slog.DiscardHandler), bucket{w: h.world}
 	for _, chore := range roster.Chores(c, h.plan.genesis, h.group.id, c, func(*tampv1.Store) (bucket, error) { return store, nil }, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}

@@ -67,6 +67,8 @@ func faultKinds() []faultKind {
 		}},
 		{"half-dead stream", check.Effect_EFFECT_CLIENT, (*world).breakStream},
 		{"store outage", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.outages) }},
+		{"empty store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.now) }},
+		{"rolled-back store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.between(0, 3*time.Second)) }},
 		{"damaged file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().damaged = true; return func() {} }},
 		{"poison file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().poison = true; return func() {} }},
 	}

@@ -33,6 +33,8 @@ type store struct {
 	// own holds the objects that coordinators put, such as the parts of backups.
 	own     map[string][]byte
 	backups map[backup.ID]*savedBackup
+	changes []change
+	loss    *storeLoss
 	// requestedBy is the routine that made the latest request.
 	requestedBy *routine
 }
@@ -150,6 +152,7 @@ func (u *upload) put(then func()) {
 	}
 	for i, path := range u.paths {
 		into[path], u.store.newest = u.objects[i], path
+		u.noteChange(path, nil)
 		u.recordAccess(u.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)
 	}
 	u.after(u.between(0, pick(u.world, 10*ms, 10*ms, 300*ms)), func() {

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"time"
+)
+
+// A storeLoss is a time in which the coordinators see an empty store, or one that was rolled back. What is put and
+// deleted meanwhile happens to the real store too, as if an operator carried it over. So no file that anything needs may go.
+type storeLoss struct {
+	// hidden holds the objects that they do not see, and revived those of their own that they see again.
+	hidden  map[string]bool
+	revived map[string][]byte
+}
+
+// A change is the put of an object, or the deletion of one of the coordinators' own.
+type change struct {
+	at      time.Duration
+	path    string
+	deleted []byte
+}
+
+// loseStore undoes, for the coordinators, the changes of the last so long.
+func (w *world) loseStore(age time.Duration) func() {
+	s := &w.store
+	if s.loss != nil {
+		return nil
+	}
+	s.loss = &storeLoss{hidden: map[string]bool{}, revived: map[string][]byte{}}
+	w.forfeitRunningBackups()
+	older := map[string]bool{}
+	for _, c := range s.changes {
+		switch {
+		case c.at < w.now-age:
+			older[c.path] = c.deleted == nil
+		case c.deleted == nil && !older[c.path]:
+			s.loss.hidden[c.path] = true
+		case c.deleted != nil && older[c.path]:
+			s.loss.revived[c.path] = c.deleted
+		}
+	}
+	return func() { s.loss = nil }
+}
+
+// noteChange follows a put, or the deletion of an object that held these bytes.
+func (w *world) noteChange(path string, deleted []byte) {
+	s := &w.store
+	s.changes = append(s.changes, change{w.now, path, deleted})
+	if s.loss != nil {
+		delete(s.loss.hidden, path)
+		delete(s.loss.revived, path)
+	}
+}
