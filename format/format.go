@@ -93,6 +93,13 @@ type Reader interface {
 	Close() error
 }
 
+// A Summer is a Reader that takes its file's digests itself, since they are not sums of [Row.Hash].
+type Summer interface {
+	Reader
+	// Digests is called after the last row.
+	Digests() (digest, columnDigest uint64)
+}
+
 // Writer writes one file. Keys arrive in order, and repeat only in an append-only table.
 type Writer interface {
 	// Add must not keep the row's bytes.

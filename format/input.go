@@ -132,16 +132,16 @@ func (c *cursor) newReader() (Reader, error) {
 }
 
 func (c *cursor) checkEnd() error {
-	switch file := c.in.file; {
-	case c.partial:
-	case c.rows != file.Rows:
-		return fmt.Errorf("it has %d rows, not its declared %d", c.rows, file.Rows)
-	case c.rows > 0 && bytes.Compare(c.lastKey, file.MaxKey) > 0:
-		return errors.New("its last key is above its declared range")
-	case file.Digest != nil && c.digest != *file.Digest:
-		return fmt.Errorf("its rows have digest %016x, not its declared %016x", c.digest, *file.Digest)
+	if c.partial {
+		return nil
 	}
-	return nil
+	// The first key was checked when it was read.
+	found := &tampv1.File{Rows: c.rows, MinKey: c.in.file.MinKey, MaxKey: c.lastKey, Digest: &c.digest}
+	if summer, ok := c.reader.(Summer); ok {
+		digest, columnDigest := summer.Digests()
+		found.Digest, found.ColumnDigest = &digest, &columnDigest
+	}
+	return CheckFile(c.in.file, found)
 }
 
 // close ignores errors, since nothing that was read depends on them.

@@ -29,6 +29,9 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 		return worker.Result{}, err
 	}
 	defer out.Close()
+	if whole, ok := out.codec.(FileMerger); ok {
+		return r.mergeFiles(ctx, task, whole)
+	}
 	m := &merge{
 		source: source{ctx: ctx, task: task, codec: out.codec, appendOnly: out.appendOnly, distance: &r.store},
 		width:  r.store.width(), dropTombstones: task.Job.GetMayDropTombstones(),

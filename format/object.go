@@ -213,5 +213,8 @@ func (o *object) blame(err error) error {
 	if o.failure != nil {
 		return o.failure
 	}
+	if _, own := errors.AsType[*worker.ScratchError](err); own {
+		return err
+	}
 	return &worker.BadInputError{Path: o.file.Path, Err: err}
 }

@@ -87,6 +87,9 @@ func isLocalFault(err error) bool {
 			return true
 		}
 	}
+	if _, inScratch := errors.AsType[*ScratchError](err); inScratch {
+		return true
+	}
 	_, onDisk := errors.AsType[*fs.PathError](err)
 	return onDisk && !canWriteScratch()
 }

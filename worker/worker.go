@@ -39,6 +39,9 @@ type Config struct {
 	Store Store
 	// Slots is how many jobs run at once. The default is the number of cores.
 	Slots int
+	// MemoryBytes is the budget that jobs share for their buffers and pages. A job waits until its part is free.
+	// The default is half of the least of the machine's memory, the cgroup's and the process's own limit.
+	MemoryBytes uint64
 	// Name tells this worker from all others, in status and in reports of bad files.
 	// The default is the host's name, the process id and a random suffix.
 	Name string
@@ -55,6 +58,7 @@ type worker struct {
 	Config
 	firstLocation atomic.Pointer[tampv1.Store]
 	gate          gate
+	memory        *memory
 }
 
 // Run takes and runs jobs until ctx ends. Then it declines its polls, hands running jobs back, waits a few
@@ -76,6 +80,8 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
 		HonoursCuts: allHonourCuts(w.Mergers),
 	}
+
+	w.memory = newMemory(w.MemoryBytes, int64(poll.GetSlots()))
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -131,6 +137,7 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 		return Result{}, fmt.Errorf("this worker has no merger for the format %q", lease.GetTable().GetFormat())
 	}
 	task := NewTask(lease.Lease, w.store(lease.Lease), lease)
+	task.memory = w.memory
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())

@@ -327,7 +327,12 @@ func TestFailedMergesDoNotHoldAWorkerBack(t *testing.T) {
 func TestABrokenScratchFolderIsTheWorkersFault(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
 	script(t, 1, nil, func(_ context.Context, task *worker.Task) (worker.Result, error) {
-		_, err := task.Create("out").Write(make([]byte, 64<<20))
+		// An output goes to the disk once it outgrows its part of the worker's memory.
+		out, block, err := task.Create("out"), make([]byte, 1<<20), error(nil)
+		defer out.Close()
+		for err == nil && out.Size() < 1<<30 {
+			_, err = out.Write(block)
+		}
 		return worker.Result{}, err
 	}, func(t *testing.T, r rig) {
 		r.Expect("poll").Answer(scripted.Grant(1))

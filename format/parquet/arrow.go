@@ -37,6 +37,48 @@ func encodeArrow(s *arrow.Schema) (string, error) {
 	return base64.StdEncoding.EncodeToString(stream.Bytes()[:stream.Len()-endOfStreamBytes]), nil
 }
 
+// attachArrow gives a node, and those below it, their parts of the file's Arrow schema.
+func (n *node) attachArrow(field arrow.Field) {
+	// arrow-go takes an extension's name out of the metadata if the program has registered that extension.
+	if extension, ok := field.Type.(arrow.ExtensionType); ok {
+		metadata := fromArrowMetadata(field.Metadata).with(ipc.ExtensionTypeKeyName, extension.ExtensionName())
+		field.Type, field.Metadata = extension.StorageType(), metadata.with(ipc.ExtensionMetadataKeyName, extension.Serialize()).toArrow()
+	}
+	n.arrow = &field
+	children, fields := n.children, arrowFields(n.arrowValueType())
+	if inner := n.contents(); inner != nil {
+		children = inner
+	}
+	if len(n.contents()) == 2 && len(fields) == 1 {
+		fields = arrowFields(fields[0].Type) // A map is a list of entries.
+	}
+	for i := range min(len(children), len(fields)) {
+		children[i].attachArrow(fields[i])
+	}
+}
+
+func arrowFields(t arrow.DataType) []arrow.Field {
+	if nested, ok := t.(arrow.NestedType); ok {
+		return nested.Fields()
+	}
+	return nil
+}
+
+// arrowValueType returns the Arrow type that a node was written from, without any dictionary. It may be nil.
+func (n *node) arrowValueType() arrow.DataType {
+	if n.arrow == nil {
+		return nil
+	}
+	return valueType(n.arrow.Type)
+}
+
+func valueType(t arrow.DataType) arrow.DataType {
+	if dictionary, ok := t.(*arrow.DictionaryType); ok {
+		return dictionary.ValueType
+	}
+	return t
+}
+
 // arrowField is what an Arrow reader makes of a column that was written without an Arrow schema.
 func (n *node) arrowField() arrow.Field {
 	field := arrow.Field{Name: n.Name, Type: n.arrowType(), Nullable: n.repetition() == footer.Optional}
@@ -47,20 +89,20 @@ func (n *node) arrowField() arrow.Field {
 }
 
 func (n *node) arrowType() arrow.DataType {
-	if n.Type.Valid {
+	if n.isLeaf() {
 		return n.arrowLeafType()
 	}
-	switch inner := n.contents(); len(inner) {
-	case 1:
+	switch inner := n.contents(); {
+	case len(inner) == 1 && !n.isOlderList():
 		return arrow.ListOfField(inner[0].arrowField())
-	case 2:
-		return arrow.MapOfFields(inner[0].arrowField(), inner[1].arrowField())
+	case len(inner) == 2:
+		return arrowMap(inner[0].arrowField(), inner[1].arrowField())
 	}
 	var fields []arrow.Field
 	for _, child := range n.children {
 		fields = append(fields, child.arrowField())
 	}
-	if _, olderList := n.logical.(*footer.ListType); olderList && len(fields) == 1 {
+	if n.isOlderList() {
 		return fields[0].Type
 	}
 	return arrow.StructOf(fields...)
@@ -97,7 +139,7 @@ func (n *node) arrowLeafType() arrow.DataType {
 		}
 		return timestamp
 	}
-	for _, name := range []string{n.annotation(nil), n.Type.V.String()} {
+	for _, name := range []string{n.annotation(), n.Type.V.String()} {
 		if t := arrowTypes[name]; t != nil {
 			return t
 		}

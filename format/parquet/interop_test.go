@@ -11,17 +11,18 @@ import (
 	"testing"
 )
 
-func python(t *testing.T, args ...string) {
+func python(t *testing.T, script string, args ...string) {
 	t.Helper()
-	if out, err := exec.CommandContext(t.Context(), "python3", append([]string{"testdata/interop.py"}, args...)...).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), "python3", append([]string{"testdata/" + script}, args...)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 }
 
 // Python writes a folder of inputs for each case, and afterwards compares them with the outputs.
 func TestFilesOfPyarrowAndDuckDBSurviveMerges(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
-	python(t, "write", dir)
+	python(t, "interop.py", "write", dir)
 	cases, err := os.ReadDir(dir)
 	if err != nil || len(cases) == 0 {
 		t.Fatal(cases, err)
@@ -54,5 +55,5 @@ func TestFilesOfPyarrowAndDuckDBSurviveMerges(t *testing.T) {
 			}
 		})
 	}
-	python(t, "check", dir)
+	python(t, "interop.py", "check", dir)
 }

@@ -3,25 +3,23 @@ package parquet
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"math"
 
-	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
 // Keys are stored in the catalog and made by writers in other languages, so their encoding must never change.
 const (
 	keyPresent = 0x00
 	keyNull    = 0x01
-	signBit    = 1 << 63
 	// Decimals are widened to this, which holds 76 digits.
 	decimalBytes = 32
 )
 
-// ordered reports whether Parquet defines an order for a leaf's values that parquet-go follows.
+// ordered reports whether Parquet defines an order for a leaf's values that is of use for sorting.
 func (n *node) ordered() bool {
 	switch n.logical.(type) {
 	case *footer.Float16Type, *footer.NullType, *footer.GeometryType, *footer.GeographyType:
@@ -30,68 +28,59 @@ func (n *node) ordered() bool {
 	return n.Type.V != footer.Int96 && !n.is(deprecated.Interval)
 }
 
-func sortColumn(s *schema, name string) (*column, error) {
-	c := s.byName[name]
-	if c == nil {
-		return nil, fmt.Errorf("it lacks sort column %q", name)
+// sortColumns returns the leaves that make a key.
+func (s *schema) sortColumns(names []string) (leaves []*node, _ error) {
+	for _, name := range names {
+		c := s.column(name)
+		if c == nil {
+			return nil, fmt.Errorf("it lacks sort column %q", name)
+		}
+		if !c.isLeaf() || c.repetition() == footer.Repeated || !c.ordered() {
+			return nil, fmt.Errorf("its column %q is %s, by which a table cannot be sorted", name, c.text())
+		}
+		leaves = append(leaves, c)
 	}
-	if !c.tree.Type.Valid || c.tree.repetition() == footer.Repeated || !c.tree.ordered() {
-		return nil, fmt.Errorf("its column %q is %s, by which a table cannot be sorted", name, c.typeText)
-	}
-	return c, nil
+	return leaves, nil
 }
 
-// appendKey adds one sort column's value to a key.
-func appendKey(key []byte, leaf *node, v parquet.Value) ([]byte, error) {
-	if v.DefinitionLevel() < leaf.maxDefinition {
-		return append(key, keyNull), nil
+// appendKey adds one item of a sort column to a key. The two zeros have one key and all NaNs another, as in pyarrow's
+// and DuckDB's sorts.
+func appendKey(key []byte, leaf *node, v *column.Vector, item int) []byte {
+	if levelAt(v.Definitions, item) < leaf.maxDefinition {
+		return append(key, keyNull)
 	}
 	key = append(key, keyPresent)
-	_, decimal := leaf.logical.(*footer.DecimalType)
-	switch kind := leaf.Type.V; {
-	case kind == footer.Boolean:
-		return v.AppendBytes(key), nil
-	case kind == footer.Float:
-		return appendFloat(key, float64(v.Float())), nil
-	case kind == footer.Double:
-		return appendFloat(key, v.Double()), nil
-	case kind == footer.Int32 && leaf.unsigned():
-		return binary.BigEndian.AppendUint64(key, uint64(v.Uint32())), nil
-	case kind == footer.Int64 && leaf.unsigned():
-		return binary.BigEndian.AppendUint64(key, v.Uint64()), nil
-	case kind == footer.Int32:
-		return binary.BigEndian.AppendUint64(key, uint64(v.Int32())^signBit), nil
-	case kind == footer.Int64:
-		return binary.BigEndian.AppendUint64(key, uint64(v.Int64())^signBit), nil
-	case decimal:
-		return appendDecimal(key, v.ByteArray())
+	switch stored := &leaf.stored; {
+	case stored.Type == footer.Boolean:
+		return append(key, byte(v.Numbers[item]))
+	case stored.Type == footer.Int32 && leaf.unsigned():
+		return binary.BigEndian.AppendUint64(key, uint64(uint32(v.Numbers[item])))
+	case !stored.HasTexts():
+		return binary.BigEndian.AppendUint64(key, stored.Rank(v.Numbers[item]))
+	case annotated[*footer.DecimalType](leaf):
+		return appendDecimal(key, v.Texts[item].Data)
 	default:
-		return appendEscaped(key, v.ByteArray()), nil
+		return appendEscaped(key, v.Texts[item].Data)
 	}
 }
 
-// appendFloat gives the two zeros one key and all NaNs another, as pyarrow's and DuckDB's sorts do.
-func appendFloat(key []byte, f float64) []byte {
-	bits := math.Float64bits(f) | signBit
-	if f < 0 {
-		bits = ^bits
-	} else if math.IsNaN(f) {
-		bits = math.MaxUint64
-	}
-	return binary.BigEndian.AppendUint64(key, bits)
-}
-
-func appendDecimal(key, twosComplement []byte) ([]byte, error) {
-	if len(twosComplement) == 0 || len(twosComplement) > decimalBytes {
-		return nil, errors.New("a decimal in a sort column is empty or has over 32 bytes")
-	}
-	start, sign := len(key), byte(int8(twosComplement[0])>>7)
-	for range decimalBytes - len(twosComplement) {
-		key = append(key, sign)
-	}
-	key = append(key, twosComplement...)
+func appendDecimal(key, twosComplement []byte) []byte {
+	start := len(key)
+	key = appendExtended(key, twosComplement, decimalBytes)
 	key[start] ^= 0x80
-	return key, nil
+	return key
+}
+
+// appendExtended appends a two's complement integer, after as many copies of its sign as make it width bytes long.
+func appendExtended(to, integer []byte, width int) []byte {
+	var sign byte
+	if len(integer) > 0 {
+		sign = byte(int8(integer[0]) >> 7)
+	}
+	for range width - len(integer) {
+		to = append(to, sign)
+	}
+	return append(to, integer...)
 }
 
 // appendEscaped ends a string so that it sorts before any longer one, whatever column follows.

@@ -1,21 +1,23 @@
 // Package parquet is the format of Parquet files of any schema, sorted by a table's declared columns.
 // Its tables are append only. docs/parquet.md gives the key encoding and the rules of ingest.
 //
-// A row's key encodes its sort columns, and its value all its columns. Only this package reads
-// values: writers make whole files with their own tools, and call [Describe].
+// Writers make whole files with their own tools, and call [Describe] or [Upload]. A merge then keeps three promises:
+//
+//   - It changes no value for any reader. Its outputs' schema is the union of the inputs' (union.go), and what would
+//     give one input's values another's meaning is refused at ingest, as a mark that differs (marks.go).
+//   - It loses and alters no row. It moves one column at a time (pass.go), and a digest that binds each row's values
+//     together is compared with each input's (digest.go). Some outputs are also read back (audit.go).
+//   - It stays within the worker's memory budget, whatever the inputs' pages are like (memory.go).
 package parquet
 
 import (
-	"bytes"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -26,12 +28,8 @@ const Name = "parquet"
 // Format merges Parquet files.
 var Format format.Format = parquetFormat{}
 
-// options is TableSpec.format_options.
-type options struct {
-	SortBy []string `json:"sort_by"`
-	// Columns has the type of each top-level column. It is empty until a file has declared them.
-	Columns map[string]string `json:"columns,omitempty"`
-}
+// ErrNoRows is wrapped by the refusal of an empty file.
+var ErrNoRows = errors.New("it has no rows")
 
 type parquetFormat struct{}
 
@@ -39,128 +37,90 @@ func (parquetFormat) Name() string { return Name }
 
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 
+// codec is a [format.FileMerger].
 type codec struct {
-	// options gains the columns of each file that is learned.
-	options
-	// inputs are the schemas learned, oldest first.
-	inputs []*schema
+	// options gains the columns of each file that is admitted.
+	options *columns.Options
 }
 
 func newCodec(table *tampv1.TableSpec) (*codec, error) {
 	if table.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil, fmt.Errorf("table %q is not append only, as a Parquet table must be; create it with that merge rule", table.GetName())
 	}
-	c := &codec{}
-	decoder := json.NewDecoder(strings.NewReader(table.GetFormatOptions()))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&c.options)
-	if err == nil && len(c.SortBy) == 0 {
-		err = errors.New("sort_by is empty")
-	}
+	options, err := columns.Parse(table.GetFormatOptions())
 	if err != nil {
 		return nil, fmt.Errorf(`table %q has unusable format options: %w; a Parquet table needs JSON such as {"sort_by":["host","time"]}`, table.GetName(), err)
 	}
-	return c, nil
+	return &codec{options: options}, nil
 }
 
 func (*codec) Extension() string { return ".parquet" }
 
-func (c *codec) Learn(file io.ReaderAt, size int64) error {
-	_, s, err := open(file, size)
-	if err != nil {
-		return err
-	}
-	c.inputs = append(c.inputs, s)
-	return c.admit(s)
-}
-
-// admit adds a file's columns to the table's, unless the file could not be merged with its others.
-func (o *options) admit(s *schema) error {
-	for _, name := range slices.Sorted(maps.Keys(o.Columns)) {
-		if s.byName[name] == nil && !nullable(o.Columns[name]) {
-			return fmt.Errorf("it lacks column %q, which is %s in the table", name, o.Columns[name])
-		}
-	}
-	for _, c := range s.columns {
-		switch known, ok := o.Columns[c.name]; {
-		case ok && known != c.typeText:
-			return fmt.Errorf("its column %q is %s, but the table's is %s; cast the column", c.name, c.typeText, known)
-		case !ok && len(o.Columns) > 0 && !nullable(c.typeText):
-			return fmt.Errorf("its new column %q is %s, but earlier rows have no value for it; make it nullable", c.name, c.typeText)
-		}
-	}
-	if o.Columns == nil {
-		o.Columns = map[string]string{}
-	}
-	for _, c := range s.columns {
-		o.Columns[c.name] = c.typeText
-	}
-	return nil
+// NewWriter implements [format.Codec].
+func (*codec) NewWriter(io.Writer) (format.Writer, error) {
+	return nil, errors.New("a Parquet table takes whole files, not keys and values: write one with any Parquet library")
 }
 
 // Describe reads a whole file, and refuses it with the cause unless it can be ingested into the
 // table. It returns what a commit says of the file, all but its path.
 //
 // It also returns the table's format options with the file's columns added. They are the table's
-// own string if the file adds none. Otherwise store them before the commit, so that no other writer
+// own string if the file adds none. Otherwise store them with [Declare] before the commit, so that no other writer
 // can give those columns other types.
 func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
+	return examine(table, file, size, func(c *codec, in *input) (*tampv1.File, error) {
+		found, err := c.summarize(context.Background(), in, nil)
+		if err != nil {
+			return nil, err
+		}
+		checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
+		found.Checksum = &checksum
+		return found, err
+	})
+}
+
+// Inspect is [Describe] for a file that would take too long to read. It reads the footer and the first and last rows'
+// keys, so it gives no digest or checksum, and does not see rows that are damaged or out of order.
+func Inspect(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
+	return examine(table, file, size, (*codec).readEnds)
+}
+
+func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*codec, *input) (*tampv1.File, error)) (*tampv1.File, string, error) {
 	c, err := newCodec(table)
 	if err != nil {
 		return nil, "", err
 	}
-	declared := len(c.Columns)
-	if described, err = c.describe(file, size); err != nil {
+	before := c.options.Clone()
+	var described *tampv1.File
+	in, err := c.openNew(file, size)
+	if err == nil {
+		described, err = read(c, in)
+	}
+	if err != nil {
 		return nil, "", fmt.Errorf("table %q cannot take the file: %w", table.GetName(), err)
 	}
-	if len(c.Columns) == declared {
+	described.Bytes, described.Tombstones = uint64(size), new(uint64)
+	if c.options.Equal(before) {
 		return described, table.GetFormatOptions(), nil
 	}
-	var text strings.Builder
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	err = encoder.Encode(c.options)
-	return described, strings.TrimSpace(text.String()), err
+	return described, c.options.String(), nil
 }
 
-func (c *codec) describe(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("it is damaged: %v", p)
-		}
-	}()
-	if err := c.Learn(file, size); err != nil {
-		return nil, err
-	}
-	rows, err := c.NewReader(file, size)
+// openNew opens a file that is not yet in the table, and adds its columns to the options.
+func (c *codec) openNew(file io.ReaderAt, size int64) (*input, error) {
+	in, err := openInput(file, size, nil)
 	if err != nil {
 		return nil, err
 	}
-	defer rows.Close()
-	checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
+	declared, err := in.declaration()
 	if err != nil {
 		return nil, err
 	}
-	described := &tampv1.File{Bytes: uint64(size), Digest: new(uint64), Checksum: &checksum, Tombstones: new(uint64)}
-	var row format.Row
-	for {
-		switch err := rows.Next(&row); {
-		case err == io.EOF && described.Rows > 0: //nolint:errorlint // An EOF that is wrapped means a file cut short.
-			return described, nil
-		case err == io.EOF: //nolint:errorlint // As above.
-			return nil, errors.New("it has no rows")
-		case err != nil:
-			return nil, err
-		case len(row.Key) > format.MaxKeyBytes:
-			return nil, fmt.Errorf("the sort columns of row %d take %d bytes, and the limit is %d", described.Rows+1, len(row.Key), format.MaxKeyBytes)
-		case bytes.Compare(row.Key, described.MaxKey) < 0:
-			return nil, fmt.Errorf("it is not sorted: row %d belongs before row %d; sort by %q, ascending, with nulls last",
-				described.Rows+1, described.Rows, c.SortBy)
-		case described.Rows == 0:
-			described.MinKey = bytes.Clone(row.Key)
-		}
-		described.MaxKey = append(described.MaxKey[:0], row.Key...)
-		described.Rows++
-		*described.Digest += row.Hash()
+	if err := c.options.Admit(declared); err != nil {
+		return nil, err
 	}
+	if in.rows == 0 {
+		return nil, ErrNoRows
+	}
+	return in, nil
 }

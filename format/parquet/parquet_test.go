@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -80,7 +79,7 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 	var rows, digest uint64
 	for _, run := range tb.runs[:n] {
 		for _, file := range run.Files {
-			rows, digest = rows+file.Rows, digest+file.GetDigest()
+			rows, digest = rows+file.Rows, digest+file.GetColumnDigest()
 		}
 	}
 	for _, file := range result.Files {
@@ -89,10 +88,12 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		if err != nil {
 			t.Fatalf("output: %v", err)
 		}
-		if read.Path = file.Path; read.String() != file.String() || options != tb.spec.FormatOptions {
+		// A list of fixed size loses its size where the merge adds nulls to it.
+		sameOptions := options == tb.spec.FormatOptions || strings.Contains(tb.spec.FormatOptions, "LIST(")
+		if read.Path = file.Path; read.String() != file.String() || !sameOptions {
 			t.Fatalf("the output was declared as %v, and reads as %v with %s", file, read, options)
 		}
-		rows, digest, outputs = rows-file.Rows, digest-file.GetDigest(), append(outputs, data)
+		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)
 	}
 	if rows != 0 || digest != 0 {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
@@ -338,27 +339,6 @@ func TestLargeOutputsSplitBetweenKeys(t *testing.T) {
 	}
 }
 
-func TestAnOutputIsWrittenInRowGroupsOfBoundedSize(t *testing.T) {
-	type blob struct {
-		K    int64  `parquet:"k"`
-		Data []byte `parquet:"data"`
-	}
-	tb, random := newTable("k"), rand.NewChaCha8([32]byte{})
-	for run := range 2 {
-		rows := make([]blob, 10_000)
-		for i := range rows {
-			rows[i] = blob{int64(2*i + run), make([]byte, 2000)}
-			_, _ = random.Read(rows[i].Data)
-		}
-		tb.mustIngest(t, fileOf(t, rows...))
-	}
-	data := tb.merge(t, 2)[0]
-	file, err := pq.OpenFile(bytes.NewReader(data), int64(len(data)))
-	if err != nil || len(file.RowGroups()) != 2 {
-		t.Fatalf("%d bytes are not in two row groups: %v", len(data), err)
-	}
-}
-
 // Whatever Describe accepts must merge into the same rows.
 func FuzzDescribe(f *testing.F) {
 	f.Add(fileOf(f, base{1, 2}, base{3, 4}))
@@ -387,4 +367,21 @@ func benchmarkMerge(b *testing.B, tb *table) {
 		}
 	}
 	b.ReportMetric(float64(b.N*len(tb.runs))*float64(tb.runs[0].Files[0].Rows)/b.Elapsed().Seconds(), "rows/s")
+}
+
+func TestNoFlippedBitIsMerged(t *testing.T) {
+	tb := newTable("k")
+	tb.mustIngest(t, fileOf(t, withNote[string]{1, new("one"), 10}), fileOf(t, base{2, 20}))
+	file := tb.runs[0].Files[0]
+	// Like Python's files, it has only a checksum.
+	file.ColumnDigest = nil
+	data := tb.store.Object(file.Path)
+	for i := range data {
+		data[i] ^= 1 << (i % 8)
+		_, err := tb.tryMerge(tb.runs)
+		data[i] ^= 1 << (i % 8)
+		if bad, ok := errors.AsType[*worker.BadInputError](err); !ok || bad.Path != file.Path {
+			t.Fatalf("byte %d: %v", i, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,12 +27,20 @@ import (
 func Scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run,
 	visit func(cell *tampv1.Run, columns map[string]any) error,
 ) error {
+	return ScanRange(ctx, store, table, runs, format.KeyRange{}, visit)
+}
+
+// ScanRange is [Scan] for the rows in a range of keys, such as [KeyRange] makes. It skips row groups by their statistics,
+// and pages by their indexes.
+func ScanRange(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, keys format.KeyRange,
+	visit func(cell *tampv1.Run, columns map[string]any) error,
+) error {
 	c, err := newCodec(table)
 	if err != nil {
 		return err
 	}
-	s := &scanner{codec: c}
-	return format.Scan(ctx, store, s, table, runs, func(cell *tampv1.Run, row *format.Row) error {
+	s := &scanner{codec: c, numbers: map[string]uint64{}}
+	return format.ScanRange(ctx, store, s, table, runs, keys, func(cell *tampv1.Run, row *format.Row) error {
 		columns, err := s.decode(row.Value)
 		if err != nil {
 			return err
@@ -40,32 +49,68 @@ func Scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs
 	})
 }
 
-// scanner is a format that remembers the columns of the files that it opens.
+// scanner is a format that remembers the schemas of the files that it opens. Files may store one column with different
+// levels, so each value starts with the number of its schema.
 type scanner struct {
 	parquetFormat
 	*codec
-	// byID holds each *column.
-	byID sync.Map
+	mu sync.RWMutex
+	// numbers has the place in columns of each schema's type text. columns has each one's top-level nodes by their ids.
+	numbers map[string]uint64
+	columns []map[uint64]*node
 }
 
 func (s *scanner) Codec(*tampv1.TableSpec) (format.Codec, error) { return s, nil }
 
 func (s *scanner) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
-	_, opened, err := open(file, size)
+	return s.number(s.codec.NewReader(file, size))
+}
+
+func (s *scanner) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRange) (format.Reader, error) {
+	return s.number(s.codec.NewRangeReader(file, size, keys))
+}
+
+func (s *scanner) number(reader format.Reader, err error) (format.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range opened.columns {
-		if known, _ := s.byID.LoadOrStore(c.id, c); known.(*column).typeText != c.typeText {
-			return nil, fmt.Errorf("its column %q is %s, but another file's is %s", c.name, c.typeText, known.(*column).typeText)
+	rows := reader.(*rowReader)
+	// The text leaves out the names of a map's key and value, and whether a list is an older one.
+	var text strings.Builder
+	rows.in.root.walk(func(n *node) { text.WriteString(n.Name + "\x00") })
+	text.WriteString(rows.in.root.text())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	number, known := s.numbers[text.String()]
+	if !known {
+		byID := map[uint64]*node{}
+		for _, top := range rows.in.root.children {
+			byID[top.id()] = top
 		}
+		number = uint64(len(s.columns))
+		s.numbers[text.String()], s.columns = number, append(s.columns, byID)
 	}
-	return s.codec.NewReader(file, size)
+	return &numberedReader{rowReader: rows, number: number}, nil
+}
+
+type numberedReader struct {
+	*rowReader
+	number   uint64
+	numbered []byte
+}
+
+func (r *numberedReader) Next(row *format.Row) error {
+	if err := r.rowReader.Next(row); err != nil {
+		return err
+	}
+	r.numbered = append(binary.AppendUvarint(r.numbered[:0], r.number), row.Value...)
+	row.Value = r.numbered
+	return nil
 }
 
 // item is one of a leaf's values in a row.
 type item struct {
-	definition, repetition int
+	definition, repetition byte
 	plain                  []byte
 }
 
@@ -81,22 +126,27 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 		value = value[n:]
 		return int(v)
 	}
+	s.mu.RLock()
+	byID := s.columns[uvarint()]
+	s.mu.RUnlock()
 	columns := map[string]any{}
 	for len(value) > 0 {
-		known, _ := s.byID.Load(binary.LittleEndian.Uint64(value))
-		c, unread := known.(*column), items{}
+		c, unread := byID[binary.LittleEndian.Uint64(value)], items{}
 		value = value[8:]
-		for _, leaf := range c.leaves {
+		c.walk(func(leaf *node) {
+			if !leaf.isLeaf() {
+				return
+			}
 			for level := uvarint(); level > 0; level = uvarint() {
-				it := item{definition: level - 1, repetition: int(value[0])}
+				it := item{definition: byte(level - 1), repetition: value[0]}
 				if value = value[1:]; it.definition == leaf.maxDefinition {
 					n := uvarint()
 					it.plain, value = value[:n], value[n:]
 				}
 				unread[leaf] = append(unread[leaf], it)
 			}
-		}
-		columns[c.name] = unread.field(c.tree)
+		})
+		columns[c.Name] = unread.field(c)
 	}
 	return columns, nil
 }
@@ -105,10 +155,7 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 type items map[*node][]item
 
 func (u items) field(n *node) any {
-	first := n
-	for len(first.children) > 0 {
-		first = first.children[0]
-	}
+	first := n.firstLeaf()
 	present, repeated := u[first][0].definition >= n.maxDefinition, n.repetition() == footer.Repeated
 	switch {
 	case !present && repeated:
@@ -128,7 +175,7 @@ func (u items) field(n *node) any {
 }
 
 func (u items) skip(n *node) {
-	if n.Type.Valid {
+	if n.isLeaf() {
 		u[n] = u[n][1:]
 	}
 	for _, child := range n.children {
@@ -137,9 +184,12 @@ func (u items) skip(n *node) {
 }
 
 func (u items) content(n *node) any {
-	if n.Type.Valid {
+	if n.isLeaf() {
 		defer u.skip(n)
 		return n.show(u[n][0].plain)
+	}
+	if n.isOlderList() {
+		return u.field(n.children[0])
 	}
 	if inner := n.contents(); inner != nil {
 		// A map is shown as its entries, since its keys may be of any type.

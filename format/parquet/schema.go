@@ -1,116 +1,240 @@
 package parquet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
+	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
-	"github.com/cespare/xxhash/v2"
-	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
+
+// maxDepth bounds the nesting of a column, so that each of its levels fits in a byte.
+const maxDepth = 100
 
 // schema is a file's columns and metadata. It keeps the footer's own elements, which go into an
 // output as they are: parquet-go's types would lose some annotations and add others.
 type schema struct {
-	root     footer.SchemaElement
-	columns  []*column
-	byName   map[string]*column
-	metadata []footer.KeyValue
+	elements []element
+	root     *node
+	nodes    map[nodeKey]*node
+	// leaves are in the order of a row group's column chunks.
+	leaves   []*node
+	metadata keyValues
 	// arrow is nil if the file has no Arrow schema.
 	arrow *arrow.Schema
 }
 
-// column is a top-level column.
-type column struct {
-	name string
-	// id stands for the name in a row's value.
-	id       uint64
-	typeText string
-	tree     *node
-	// elements are the footer's for the column and all below it.
-	elements []footer.SchemaElement
-	leaves   []*node
-	// arrow is nil if the file has no Arrow schema.
-	arrow *arrow.Field
-}
-
 // node is a column, or a part of a nested one.
 type node struct {
-	*footer.SchemaElement
+	element
+	parent   *node
 	children []*node
+	// path names the node in any file that has it. The inner parts of a list or a map have standard names in it.
+	path string
+	// index is a leaf's place among the file's leaves.
+	index int
 	// logical is the annotation, also where the file has only the older kind. It may be nil.
 	logical footer.LogicalTypeValue
-	// maxDefinition is the definition level of a leaf's values that are not null.
-	maxDefinition int
-	maxRepetition int
+	// maxDefinition is the definition level at which the node is not null.
+	maxDefinition, maxRepetition byte
+	// arrow is nil if the file's Arrow schema says nothing of the node.
+	arrow *arrow.Field
+	// stored describes a leaf's pages.
+	stored column.Leaf
+	// categories is set for a leaf with ordered categories, once they have been read.
+	categories [][]byte
 }
 
-var skipIndexes = []parquet.FileOption{parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true)}
+// nodeKey finds a node by its path. Paths alone are not unique, since a name may have a dot in it.
+type nodeKey struct {
+	parent *node
+	path   string
+}
 
-func open(file io.ReaderAt, size int64) (*parquet.File, *schema, error) {
-	f, err := parquet.OpenFile(file, size, skipIndexes...)
+// isOf reports whether a footer has the same columns and metadata.
+func (s *schema) isOf(metadata *fileMetadata) bool {
+	return slices.Equal(s.metadata, metadata.KeyValues) && slices.EqualFunc(s.elements, metadata.Schema, func(a, b element) bool {
+		sameAnnotation := reflect.DeepEqual(a.LogicalType.Value, b.LogicalType.Value)
+		a.LogicalType = b.LogicalType
+		return sameAnnotation && a == b
+	})
+}
+
+func newSchema(elements []element, metadata keyValues) (*schema, error) {
+	rest := elements
+	root, err := parseTree(&rest, 0)
 	if err != nil {
-		return nil, nil, fmt.Errorf("it is not a whole Parquet file: %w", err)
+		return nil, err
 	}
-	elements := f.Metadata().Schema
-	s := &schema{root: elements[0], byName: map[string]*column{}, metadata: f.Metadata().KeyValueMetadata}
-	if text, ok := f.Lookup(arrowKey); ok {
-		if s.arrow, err = decodeArrow(text); err != nil {
-			return nil, nil, fmt.Errorf("its Arrow schema cannot be read: %w", err)
-		}
-		if s.arrow.NumFields() != len(f.Root().Columns()) {
-			return nil, nil, errors.New("its Arrow schema has other columns than it has")
-		}
+	if len(rest) > 0 || root.isLeaf() {
+		return nil, errors.New("its schema is not one tree of columns")
 	}
-	elements = elements[1:]
-	for i, top := range f.Root().Columns() {
-		c := &column{name: top.Name(), id: xxhash.Sum64String(top.Name())}
-		if s.byName[c.name] != nil {
-			return nil, nil, fmt.Errorf("it has two columns named %q", c.name)
-		}
-		if c.tree = c.parse(top, elements); len(c.leaves) == 0 {
-			return nil, nil, fmt.Errorf("its column %q has no fields", c.name)
-		}
-		elements = elements[len(c.elements):]
-		var arrowType arrow.DataType
-		if s.arrow != nil {
-			c.arrow = new(s.arrow.Field(i))
-			arrowType = c.arrow.Type
-		}
-		c.typeText = c.tree.text(arrowType)
-		s.columns, s.byName[c.name] = append(s.columns, c), c
+	s := &schema{elements: elements, root: root, nodes: make(map[nodeKey]*node, len(elements)), metadata: metadata}
+	if err := s.link(root); err != nil {
+		return nil, err
 	}
-	return f, s, nil
+	text, ok := metadata.get(arrowKey)
+	if !ok {
+		return s, nil
+	}
+	if s.arrow, err = decodeArrow(text); err != nil {
+		return nil, fmt.Errorf("its Arrow schema cannot be read: %w", err)
+	}
+	if s.arrow.NumFields() != len(root.children) {
+		return nil, errors.New("its Arrow schema has other columns than it has")
+	}
+	for i, top := range root.children {
+		top.attachArrow(s.arrow.Field(i))
+	}
+	return s, nil
 }
 
-// parse extends c.elements, a prefix of elements, over one subtree.
-func (c *column) parse(parsed *parquet.Column, elements []footer.SchemaElement) *node {
-	c.elements = elements[:len(c.elements)+1]
-	n := &node{SchemaElement: &elements[len(c.elements)-1], maxDefinition: parsed.MaxDefinitionLevel(), maxRepetition: parsed.MaxRepetitionLevel()}
-	if n.logical = n.LogicalType.Value; n.logical == nil && n.ConvertedType.Valid {
-		if converted := parsed.Type().LogicalType(); converted != nil {
-			n.logical = converted.Value
+// parseTree takes one subtree from the front of elements.
+func parseTree(elements *[]element, depth int) (*node, error) {
+	if len(*elements) == 0 || depth > maxDepth {
+		return nil, fmt.Errorf("its schema is cut short, or is nested over %d deep", maxDepth)
+	}
+	n := &node{element: (*elements)[0]}
+	n.logical, *elements = n.annotationOfAnyAge(), (*elements)[1:]
+	for range n.NumChildren.V {
+		child, err := parseTree(elements, depth+1)
+		if err != nil {
+			return nil, err
+		}
+		n.children = append(n.children, child)
+	}
+	switch {
+	case depth > 0 && uint32(n.repetition()) > uint32(footer.Repeated):
+		return nil, fmt.Errorf("its column %q has an unknown repetition", n.Name)
+	case !n.isLeaf():
+	case !n.Type.Valid:
+		return nil, fmt.Errorf("its column %q has no fields", n.Name)
+	case uint32(n.Type.V) > uint32(footer.FixedLenByteArray) || n.Type.V == footer.FixedLenByteArray && n.TypeLength.V <= 0:
+		return nil, fmt.Errorf("its column %q has an unknown type", n.Name)
+	}
+	return n, nil
+}
+
+// link gives the nodes below n their parents, paths and levels, and lists the leaves.
+func (s *schema) link(n *node) error {
+	if n.isLeaf() {
+		n.index, n.stored, s.leaves = len(s.leaves), n.describeStorage(), append(s.leaves, n)
+		return nil
+	}
+	for i, child := range n.children {
+		child.parent, child.path = n, n.pathOfChild(i)
+		if s.nodes[nodeKey{n, child.path}] != nil {
+			return fmt.Errorf("it has two columns named %q", child.path)
+		}
+		s.nodes[nodeKey{n, child.path}] = child
+		child.maxDefinition, child.maxRepetition = n.maxDefinition, n.maxRepetition
+		if child.repetition() != footer.Required {
+			child.maxDefinition++
+		}
+		if child.repetition() == footer.Repeated {
+			child.maxRepetition++
+		}
+		if err := s.link(child); err != nil {
+			return err
 		}
 	}
-	if n.Type.Valid {
-		c.leaves = append(c.leaves, n)
+	return nil
+}
+
+var widths = map[footer.Type]int{footer.Int32: 4, footer.Float: 4, footer.Int64: 8, footer.Double: 8, footer.Int96: 12}
+
+func (n *node) describeStorage() column.Leaf {
+	leaf := column.Leaf{Type: n.Type.V, Width: widths[n.Type.V], MaxDefinition: n.maxDefinition, MaxRepetition: n.maxRepetition}
+	if leaf.Type == footer.FixedLenByteArray {
+		leaf.Width = int(n.TypeLength.V)
 	}
-	for _, child := range parsed.Columns() {
-		n.children = append(n.children, c.parse(child, elements))
+	switch {
+	case !n.ordered():
+	case leaf.Type == footer.Float || leaf.Type == footer.Double:
+		leaf.Order = column.Floating
+	case annotated[*footer.DecimalType](n), (leaf.Type == footer.Int32 || leaf.Type == footer.Int64) && !n.unsigned():
+		leaf.Order = column.Signed
+	default:
+		leaf.Order = column.Unsigned
+	}
+	return leaf
+}
+
+func (n *node) pathOfChild(i int) string {
+	switch {
+	case n.parent == nil:
+		return n.children[i].Name
+	case n.contents() != nil:
+		return n.path + ".entries"
+	case len(n.parent.contents()) == 1:
+		return n.parent.path + ".element"
+	case len(n.parent.contents()) == 2:
+		return n.parent.path + []string{".key", ".value"}[i]
+	}
+	return n.path + "." + n.children[i].Name
+}
+
+// olderAnnotations has the logical type that the format's specification gives each converted type.
+var olderAnnotations = map[deprecated.ConvertedType]footer.LogicalTypeValue{
+	deprecated.UTF8: &footer.StringType{}, deprecated.Enum: &footer.EnumType{},
+	deprecated.Json: &footer.JsonType{}, deprecated.Bson: &footer.BsonType{},
+	deprecated.Map: &footer.MapType{}, deprecated.List: &footer.ListType{}, deprecated.Date: &footer.DateType{},
+	deprecated.TimeMillis:      &footer.TimeType{IsAdjustedToUTC: true, Unit: footer.TimeUnit{Value: &footer.MilliSeconds{}}},
+	deprecated.TimeMicros:      &footer.TimeType{IsAdjustedToUTC: true, Unit: footer.TimeUnit{Value: &footer.MicroSeconds{}}},
+	deprecated.TimestampMillis: &footer.TimestampType{IsAdjustedToUTC: true, Unit: footer.TimeUnit{Value: &footer.MilliSeconds{}}},
+	deprecated.TimestampMicros: &footer.TimestampType{IsAdjustedToUTC: true, Unit: footer.TimeUnit{Value: &footer.MicroSeconds{}}},
+	deprecated.Uint8:           &footer.IntType{BitWidth: 8}, deprecated.Int8: &footer.IntType{BitWidth: 8, IsSigned: true},
+	deprecated.Uint16: &footer.IntType{BitWidth: 16}, deprecated.Int16: &footer.IntType{BitWidth: 16, IsSigned: true},
+	deprecated.Uint32: &footer.IntType{BitWidth: 32}, deprecated.Int32: &footer.IntType{BitWidth: 32, IsSigned: true},
+	deprecated.Uint64: &footer.IntType{BitWidth: 64}, deprecated.Int64: &footer.IntType{BitWidth: 64, IsSigned: true},
+}
+
+func (e *element) annotationOfAnyAge() footer.LogicalTypeValue {
+	switch {
+	case e.LogicalType.Value != nil || !e.ConvertedType.Valid:
+		return e.LogicalType.Value
+	case e.ConvertedType.V == deprecated.Decimal:
+		return &footer.DecimalType{Scale: e.Scale.V, Precision: e.Precision.V}
+	}
+	return olderAnnotations[e.ConvertedType.V]
+}
+
+// column returns the top-level column of that name, or nil.
+func (s *schema) column(name string) *node {
+	return s.nodes[nodeKey{s.root, name}]
+}
+
+// walk visits n and then all below it, in the order of a footer's elements.
+func (n *node) walk(visit func(*node)) {
+	visit(n)
+	for _, child := range n.children {
+		child.walk(visit)
+	}
+}
+
+func (n *node) firstLeaf() *node {
+	for !n.isLeaf() {
+		n = n.children[0]
 	}
 	return n
 }
 
-// inValueOrder returns the columns as a row's value has them, which no file's order affects.
-func inValueOrder(columns []*column) []*column {
-	return slices.SortedFunc(slices.Values(columns), func(a, b *column) int { return cmp.Compare(a.name, b.name) })
+func (n *node) lastLeaf() *node {
+	for !n.isLeaf() {
+		n = n.children[len(n.children)-1]
+	}
+	return n
 }
+
+// untyped reports whether n has the type of a column that has had only nulls.
+func (n *node) untyped() bool { return n.isLeaf() && annotated[*footer.NullType](n) }
+
+func (n *node) isLeaf() bool { return len(n.children) == 0 }
 
 func (n *node) repetition() footer.FieldRepetitionType { return n.RepetitionType.V }
 
@@ -118,29 +242,15 @@ func (n *node) is(converted deprecated.ConvertedType) bool {
 	return n.ConvertedType.Valid && n.ConvertedType.V == converted
 }
 
+// annotated reports whether a node's annotation is a T.
+func annotated[T footer.LogicalTypeValue](n *node) bool {
+	_, ok := n.logical.(T)
+	return ok
+}
+
 func (n *node) unsigned() bool {
 	integer, ok := n.logical.(*footer.IntType)
 	return ok && !integer.IsSigned
-}
-
-func nullable(typeText string) bool {
-	return !strings.HasSuffix(typeText, " NOT NULL") && !strings.HasSuffix(typeText, " REPEATED")
-}
-
-// text names a type. Two columns with the same text have the same levels and the same meaning,
-// whichever program wrote them. original is the Arrow type that the column was written from, or nil.
-func (n *node) text(original arrow.DataType) string {
-	if extension, ok := original.(arrow.ExtensionType); ok {
-		original = extension.StorageType()
-	}
-	if dictionary, ok := original.(*arrow.DictionaryType); ok {
-		original = dictionary.ValueType
-	}
-	suffix := map[footer.FieldRepetitionType]string{footer.Required: " NOT NULL", footer.Repeated: " REPEATED"}[n.repetition()]
-	if n.Type.Valid {
-		return n.leafText(original) + suffix
-	}
-	return n.groupText(original) + suffix
 }
 
 // contents returns the element of a list, or the key and value of a map, in the standard layout. Otherwise it returns nil.
@@ -148,93 +258,19 @@ func (n *node) contents() []*node {
 	if len(n.children) != 1 || n.children[0].repetition() != footer.Repeated {
 		return nil
 	}
-	_, isList := n.logical.(*footer.ListType)
-	_, isMap := n.logical.(*footer.MapType)
-	if inner := n.children[0]; isList && len(inner.children) == 1 && inner.Name != "array" || isMap && len(inner.children) == 2 {
+	inner := n.children[0]
+	isList := annotated[*footer.ListType](n) && len(inner.children) == 1 && inner.Name != "array"
+	if isList || annotated[*footer.MapType](n) && len(inner.children) == 2 {
 		return inner.children
 	}
 	return nil
 }
 
-func (n *node) groupText(original arrow.DataType) string {
-	// Writers differ in what they call the inner parts of a list or a map, so those names are left out.
-	switch inner := n.contents(); len(inner) {
-	case 1:
-		size := ""
-		if fixed, ok := original.(*arrow.FixedSizeListType); ok {
-			size = fmt.Sprintf("(%d)", fixed.Len())
-		}
-		return fmt.Sprintf("LIST%s<%s>", size, inner[0].text(arrowChild(original, 0)))
-	case 2:
-		entry := arrowChild(original, 0)
-		return fmt.Sprintf("MAP<%s, %s>", inner[0].text(arrowChild(entry, 0)), inner[1].text(arrowChild(entry, 1)))
+// isOlderList reports whether n is a list in two levels, whose repeated child is itself the element.
+func (n *node) isOlderList() bool {
+	if !annotated[*footer.ListType](n) || len(n.children) != 1 || n.children[0].repetition() != footer.Repeated {
+		return false
 	}
-	kind := "STRUCT"
-	if n.logical != nil {
-		kind += "/" + n.logical.String()
-	}
-	fields := make([]string, len(n.children))
-	for i, child := range n.children {
-		fields[i] = `"` + strings.ReplaceAll(child.Name, `"`, `""`) + `" ` + child.text(arrowChild(original, i))
-	}
-	return kind + "<" + strings.Join(fields, ", ") + ">"
-}
-
-func arrowChild(parent arrow.DataType, i int) arrow.DataType {
-	if nested, ok := parent.(arrow.NestedType); ok && i < nested.NumFields() {
-		return nested.Fields()[i].Type
-	}
-	return nil
-}
-
-func (n *node) leafText(original arrow.DataType) string {
-	physical := n.Type.V.String()
-	if n.Type.V == footer.FixedLenByteArray {
-		physical = fmt.Sprintf("FIXED(%d)", n.TypeLength.V)
-	}
-	if annotation := n.annotation(original); annotation != "" {
-		return physical + "/" + annotation
-	}
-	return physical
-}
-
-func (n *node) annotation(original arrow.DataType) string {
-	// Only the Arrow schema says that an integer is a duration, and in what unit.
-	if duration, ok := original.(*arrow.DurationType); ok {
-		return fmt.Sprintf("DURATION(%s)", duration.Unit)
-	}
-	switch t := n.logical.(type) {
-	case nil:
-		if n.is(deprecated.Interval) {
-			return "INTERVAL"
-		}
-		return ""
-	case *footer.IntType:
-		if !t.IsSigned {
-			return fmt.Sprintf("UINT%d", t.BitWidth)
-		}
-		if t.BitWidth < 32 {
-			return fmt.Sprintf("INT%d", t.BitWidth)
-		}
-		return ""
-	case *footer.DecimalType:
-		return fmt.Sprintf("DECIMAL(%d,%d)", t.Precision, t.Scale)
-	case *footer.TimeType:
-		return timeText("TIME", t.Unit, t.IsAdjustedToUTC, "")
-	case *footer.TimestampType:
-		zone := ""
-		if timestamp, ok := original.(*arrow.TimestampType); ok {
-			zone = timestamp.TimeZone
-		}
-		return timeText("TIMESTAMP", t.Unit, t.IsAdjustedToUTC, zone)
-	default:
-		return t.String()
-	}
-}
-
-func timeText(kind string, unit footer.TimeUnit, adjusted bool, zone string) string {
-	if adjusted {
-		return fmt.Sprintf("%s(%s,%s)", kind, &unit, cmp.Or(zone, "UTC"))
-	}
-	return fmt.Sprintf("%s(%s)", kind, &unit)
+	inner := n.children[0]
+	return n.contents() == nil || inner.Name == n.Name+"_tuple" || inner.children[0].repetition() == footer.Repeated
 }

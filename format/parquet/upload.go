@@ -2,9 +2,12 @@ package parquet
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -13,9 +16,15 @@ import (
 // it under the ingest's lease. The caller commits the file that it returns. The name must be new
 // within the lease.
 func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, name string, file io.ReaderAt, size int64) (*tampv1.File, error) {
-	described, err := declare(ctx, c, ingest.Table, file, size)
+	described, options, err := Describe(ingest.Table, file, size)
 	if err != nil {
 		return nil, err
+	}
+	// Declarations only grow, so a file that fits the lease's spec fits every later one.
+	if options != ingest.Table.GetFormatOptions() {
+		if err := Declare(ctx, c, ingest.Table.GetName(), options); err != nil {
+			return nil, err
+		}
 	}
 	stored, err := worker.NewTask(ingest.Lease.Lease, store, ingest).Upload(ctx, name, io.NewSectionReader(file, 0, size), size)
 	if err != nil {
@@ -25,24 +34,35 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	return described, nil
 }
 
-func declare(ctx context.Context, c *client.Client, spec *tampv1.TableSpec, file io.ReaderAt, size int64) (*tampv1.File, error) {
-	// Columns are only ever added, so a file that fits the lease's spec fits every later one.
-	described, options, err := Describe(spec, file, size)
-	for err == nil && options != spec.GetFormatOptions() {
-		var table *tampv1.Table
-		if table, err = c.GetTable(ctx, spec.GetName()); err != nil {
-			break
-		}
-		if table.GetSpec().GetFormatOptions() != spec.GetFormatOptions() {
-			spec = table.GetSpec()
-			described, options, err = Describe(spec, file, size)
-			continue
-		}
-		_, err = c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: spec.GetName(), Id: table.GetId(), Revision: table.GetRevision(), FormatOptions: options})
-		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-			break
-		}
-		err = nil
+// Declare adds to a table the columns of format options that [Describe] returned. It fails, and changes nothing, if
+// another writer has meanwhile declared columns with which they cannot be merged.
+func Declare(ctx context.Context, c *client.Client, table, formatOptions string) error {
+	wanted, err := columns.Parse(formatOptions)
+	if err != nil {
+		return err
 	}
-	return described, err
+	for {
+		found, err := c.GetTable(ctx, table)
+		if err != nil {
+			return err
+		}
+		current, err := newCodec(found.GetSpec())
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(current.options.SortBy, wanted.SortBy) {
+			return fmt.Errorf("table %q is now sorted by %q, not %q", table, current.options.SortBy, wanted.SortBy)
+		}
+		wider := current.options.Clone()
+		if err := wider.Admit(wanted); err != nil {
+			return fmt.Errorf("table %q cannot take the file: %w", table, err)
+		}
+		if wider.Equal(current.options) {
+			return nil
+		}
+		_, err = c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, Id: found.GetId(), Revision: found.GetRevision(), FormatOptions: wider.String()})
+		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return err
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -45,12 +46,11 @@ func uploadParquetFile(ctx context.Context, conn *connection, store worker.Store
 
 // scanParquet prints JSON with or without --json, since columns may be nested.
 func (c *scanCmd) scanParquet(ctx context.Context, out *console, store worker.Store, snapshot *client.Snapshot) error {
-	if c.Key+c.MinKey+c.MaxKey != "" {
-		return usagef("the keys of Parquet table %q are not text; filter it by partition or window, or query it as in docs/python.md", c.Table)
-	}
 	w := &unfinishedLines{out: out.stdout}
 	var rows uint64
-	err := parquet.Scan(ctx, store, snapshot.Table.Spec, snapshot.Runs, func(_ *tampv1.Run, columns map[string]any) error {
+	request := c.request(c.Table)
+	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
+	err := parquet.ScanRange(ctx, store, snapshot.Table.Spec, snapshot.Runs, keys, func(_ *tampv1.Run, columns map[string]any) error {
 		return c.count(&rows, printJSON(w, columns))
 	})
 	err = c.scanError(out, snapshot, rows, err)

@@ -20,7 +20,7 @@ import (
 type filterFlags struct {
 	cellFlags
 	Backup string `placeholder:"ID" commandLineOnly:"" help:"The table as this backup has it: an id, or \"latest\"."`
-	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key."`
+	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key. In a Parquet table, a key is a value of the first sort column."`
 	MinKey string `placeholder:"KEY" anyBytes:"" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
 	MaxKey string `placeholder:"KEY" anyBytes:"" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
 }
@@ -58,6 +58,9 @@ func (*filesCmd) Help() string {
 
 func (c *filesCmd) Run(ctx context.Context, out *console) error {
 	return c.stream(ctx, func(conn *connection) error {
+		if err := c.encodeKeys(ctx, conn, c.Table); err != nil {
+			return err
+		}
 		// The timeout covers each wait for the cluster, and not the time that a pager takes.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -126,6 +129,9 @@ var errEnoughRows = errors.New("enough rows")
 
 func (c *scanCmd) Run(ctx context.Context, out *console) error {
 	return c.stream(ctx, func(conn *connection) error {
+		if err := c.encodeKeys(ctx, conn, c.Table); err != nil {
+			return err
+		}
 		store, err := openStore(conn.node)
 		if err != nil {
 			return err

@@ -37,6 +37,7 @@ type workerCmd struct {
 	Slots       uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
 	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
+	Memory      byteSize      `placeholder:"SIZE" help:"What jobs may take together. One that does not fit waits, or merges in passes. Default: half of what the machine or cgroup allows."`
 	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec        []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
 	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
@@ -101,5 +102,5 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	defer store.Close()
 	build := cmp.Or(c.Build, version())
 	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
-	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: slots, Name: c.Name, Build: build, Logger: logger})
+	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: slots, MemoryBytes: uint64(c.Memory), Name: c.Name, Build: build, Logger: logger})
 }

@@ -1,9 +1,8 @@
 import base64
 import contextlib
-import json
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 from urllib.parse import quote, urlencode
 
@@ -13,7 +12,9 @@ import pyarrow.parquet as pq
 from ._columns import Columns, admit, columns_in, columns_of, schema_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
 from ._lease import Lease
+from ._marks import has_categories_in_data
 from ._nodes import Message, Nodes
+from ._options import Options
 from ._rows import as_table, fit_nulls
 from ._run import SortedRows, sort_types
 from ._snapshot import File, Snapshot
@@ -80,38 +81,41 @@ class Client:
         """
         if isinstance(sort_by, str) or not sort_by:
             raise ValueError('sort_by is a list of columns, such as ["host", "time"]')
-        columns = admit({}, columns_of(fit_nulls(schema.empty_table(), {}).schema))
-        sort_types(columns, sort_by)
+        sort_types(columns_of(schema), sort_by)
+        # Ordered categories are in the rows, so the first append declares such a column.
+        known = [pa.field(f.name, pa.null()) if has_categories_in_data(f) else f for f in schema]
+        empty = fit_nulls(pa.Table.from_batches([], pa.schema(known, schema.metadata)), {})
+        options = Options(list(sort_by)).admit(Options.of_rows(sort_by, empty))
         spec = {
             "name": table,
             "format": "parquet",
             "merge_rule": "MERGE_RULE_APPEND_ONLY",
             "policy": dict(policy or {}),
-            "format_options": _options_text(sort_by, columns),
+            "format_options": options.text(),
         }
         try:
             self._nodes.call("POST", "/v1/tables", spec)
         except RefusedError as refusal:
             if refusal.code != "EXISTS":
                 raise
-            self._declare(table, sort_by, columns)
+            self._declare(table, options)
 
-    def _declare(self, table: str, sort_by: Sequence[str], columns: Columns) -> None:
+    def _declare(self, table: str, options: Options) -> None:
         while True:
             current = self._nodes.call("GET", _path(table))["table"]
-            sorted_by, declared = _options(current["spec"])
-            if sorted_by != list(sort_by):
-                raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {sorted_by}")
-            if not declared and int(current["files"]):
+            declared = found = Options.of_table(current["spec"])
+            if declared.sort_by != options.sort_by:
+                raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
+            if not declared.columns and int(current["files"]):
                 with self.snapshot(table) as snapshot:
-                    wider = admit(_columns_of_files(snapshot.files, snapshot._store), columns)
-            else:
-                wider = admit(declared, columns)
+                    columns = _columns_of_files(snapshot.files, snapshot._store)
+                found = replace(declared, columns=columns, marks=options.marks)
+            wider = found.admit(options)
             if wider == declared:
                 return
             change = {"id": current["id"], "revision": current["revision"]}
             try:
-                self._nodes.call("PATCH", _path(table), change | {"format_options": _options_text(sort_by, wider)})
+                self._nodes.call("PATCH", _path(table), change | {"format_options": wider.text()})
                 return
             except RefusedError as refusal:
                 if refusal.code != "CONFLICT":
@@ -165,14 +169,14 @@ class Client:
 
     def _upload(self, lease: Lease, rows: pa.Table) -> list[Message]:
         spec = lease.granted["table"]
-        sort_by, declared = _options(spec)
-        rows = fit_nulls(rows, declared)
-        columns = columns_of(rows.schema)
-        # Columns are only ever added, so rows that fit the lease's spec fit every later one.
-        adds_columns = admit(declared, columns) != declared
+        declared = Options.of_table(spec)
+        rows = fit_nulls(rows, declared.columns)
+        own = Options.of_rows(declared.sort_by, rows)
+        # Declarations only grow, so rows that fit the lease's spec fit every later one.
+        adds_columns = declared.admit(own) != declared
         files: list[Message] = []
         try:
-            for part in SortedRows(rows, columns, sort_by).parts(int(spec["policy"]["target_file_bytes"])):
+            for part in SortedRows(rows, own.columns, own.sort_by).parts(int(spec["policy"]["target_file_bytes"])):
                 path = f"{lease.granted['prefix']}{len(files)}.parquet"
                 self._stores.of(lease.granted).put(path, part.data)
                 lease.progress += 1
@@ -183,7 +187,7 @@ class Client:
                 )
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
-                self._declare(spec["name"], sort_by, columns)
+                self._declare(spec["name"], own)
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
         except NoVerdictError as error:
@@ -230,8 +234,7 @@ class Client:
                 for run in part["runs"]
                 for f in run["files"]
             ]
-            _, declared = _options(listed["spec"])
-            declared = declared or _columns_of_files(files, store)
+            declared = Options.of_table(listed["spec"]).columns or _columns_of_files(files, store)
             return Snapshot(pin, store, table, int(listed["version"]), schema_of(declared), files)
         except BaseException:
             if pin:
@@ -258,17 +261,3 @@ def _no_verdict(cause: str, producer: str) -> NoVerdictError:
 def _path(table: str) -> str:
     # A bare "." or ".." would be taken for a step in the path.
     return "/v1/tables/" + quote(table, safe="").replace(".", "%2E")
-
-
-def _options(spec: Message) -> tuple[list[str], Columns]:
-    if spec["format"] != "parquet":
-        raise Error(f"table {spec['name']!r} has the format {spec['format']!r}, and this package is for Parquet")
-    try:
-        options = json.loads(spec["format_options"])
-        return list(options["sort_by"]), dict(options.get("columns") or {})
-    except (ValueError, KeyError, TypeError) as error:
-        raise Error(f"table {spec['name']!r} has unusable format options ({error!r}). See docs/parquet.md") from error
-
-
-def _options_text(sort_by: Sequence[str], columns: Columns) -> str:
-    return json.dumps({"sort_by": list(sort_by), "columns": columns}, ensure_ascii=False, separators=(",", ":"))

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from ._errors import BadDataError, Error
+from ._widen import widen
 
 Columns = dict[str, str]
 
@@ -102,24 +103,21 @@ def _nullable(text: str) -> bool:
 
 
 def admit(declared: Columns, columns: Columns) -> Columns:
-    """Returns the table's columns with any new ones added, unless the two could not be merged."""
+    """Returns the table's columns widened, and with any new ones added, unless the two could not be merged."""
     for name, text in declared.items():
         if name not in columns and not _nullable(text):
             raise BadDataError(f"column {name!r} is missing, and is {text} in the table")
     admitted = dict(declared)
     for name, text in columns.items():
-        known = declared.get(name)
-        if known == text or (text == UNTYPED and known is not None and _nullable(known)):
-            continue
-        if known not in (None, UNTYPED):
-            wanted = _Parser(declared[name]).field(name)
-            hint = f"{wanted.type}" if wanted.nullable else f"{wanted.type}, with nullable=False"
-            raise BadDataError(f"column {name!r} is {text}, but the table's is {known}; cast it to {hint}")
-        if declared and not _nullable(text):
+        wider = widen(declared.get(name, text), text)
+        if wider is None:
+            wanted = _Parser(declared[name]).field(name).type
+            raise BadDataError(f"column {name!r} is {text}, but the table's is {declared[name]}; cast it to {wanted}")
+        if declared and name not in declared and not _nullable(text):
             raise BadDataError(
                 f"new column {name!r} is {text}, but earlier rows have no value for it; make it nullable"
             )
-        admitted[name] = text
+        admitted[name] = wider
     _check_new_names(declared, admitted)
     return admitted
 

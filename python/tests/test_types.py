@@ -125,7 +125,11 @@ def test_the_command_puts_and_scans_files_of_duckdb(client: tamp.Client, command
         "m": [{"key": 1, "value": "x"}],
     }
     assert {name: row[name] for name in want} == want
-    assert "are not text" in command("scan", table, "--key=1")
+    found = command("scan", table, "--key=1").splitlines()
+    assert {json.loads(line)["id"] for line in found} == {1}
+    assert ".parquet" in command("files", table, "--key=1")
+    assert ".parquet" not in command("files", table, "--min-key=1000")
+    assert "is no such value" in command("files", table, "--key=one")
 
 
 @pytest.mark.parametrize("condition", ["f > 0", "s.f >= 2", "f <> 1", "j = '2'", "f IN (SELECT 'nan'::double)"])

@@ -205,7 +205,8 @@ def check(folder: Path) -> None:
             want.schema.field(name), check_metadata=not folder.name.startswith("mixed")
         ), name
         assert "uid" in sort_by or same(got[name], want[name]), name
-    assert got.schema.metadata == want.schema.metadata
+    # DuckDB's file has no owner, so the output, which has its rows too, must not name one.
+    assert (got.schema.metadata or {}) == ({} if folder.name == "mixed-columns" else want.schema.metadata or {})
     if not folder.name.startswith(("added", "mixed")):
         assert pq.ParquetFile(outputs[0]).schema.equals(pq.ParquetFile(inputs[0]).schema)
 

@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"reflect"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/server/access"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -33,33 +31,9 @@ func (s *Service) mayAlter(ctx context.Context, req *tampv1.AlterTableRequest) e
 		return err
 	case table.GetId() != req.Id || table.GetRevision() != req.Revision:
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
-	case table.GetSpec().GetFormat() != "parquet" || !onlyAddsColumns(table.GetSpec().GetFormatOptions(), req.FormatOptions):
-		denial.Reason += "; a writer may only add nullable columns to a Parquet table"
+	case table.GetSpec().GetFormat() != "parquet" || !columns.Extends(table.GetSpec().GetFormatOptions(), req.FormatOptions):
+		denial.Reason += "; a writer may only add nullable columns to a Parquet table, or widen their types"
 		return statusOfRefusal(denial)
 	}
 	return nil
-}
-
-// onlyAddsColumns reports whether every file that fits one set of Parquet options fits the other.
-func onlyAddsColumns(from, to string) bool {
-	var before, after map[string]any
-	if json.Unmarshal([]byte(from), &before) != nil || json.Unmarshal([]byte(to), &after) != nil {
-		return false
-	}
-	had, _ := before["columns"].(map[string]any)
-	has, ok := after["columns"].(map[string]any)
-	kept := 0
-	for name, value := range has {
-		text, isText := value.(string)
-		required := strings.HasSuffix(text, " NOT NULL") || strings.HasSuffix(text, " REPEATED")
-		if old, known := had[name]; known {
-			kept++
-			ok = ok && isText && (old == text || old == untypedColumn && text != "" && !required)
-		} else {
-			ok = ok && text != "" && (len(had) == 0 || !required)
-		}
-	}
-	delete(before, "columns")
-	delete(after, "columns")
-	return ok && kept == len(had) && reflect.DeepEqual(before, after)
 }

@@ -1,0 +1,93 @@
+package format
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// A FileMerger is a Codec that merges whole files by its own means, where passing each row through a Reader and a
+// Writer would be slow. It must honour the job's cut keys, and check each input with [CheckFile].
+type FileMerger interface {
+	Codec
+	// MergeFiles is given the job's runs, oldest first.
+	MergeFiles(ctx context.Context, task *worker.Task, runs [][]Input) (worker.Result, error)
+}
+
+// Input is a local copy of a file, which has been compared with its checksum.
+type Input struct {
+	File *tampv1.File
+	Data *io.SectionReader
+}
+
+// CheckFile compares what the catalog says of a file with what was found on reading all of it. A digest is compared
+// only if both have that kind.
+func CheckFile(declared, found *tampv1.File) error {
+	differ := func(a, b *uint64) bool { return a != nil && b != nil && *a != *b }
+	switch {
+	case found.Rows != declared.Rows:
+		return fmt.Errorf("it has %d rows, not its declared %d", found.Rows, declared.Rows)
+	case found.Rows > 0 && bytes.Compare(found.MinKey, declared.MinKey) < 0:
+		return errors.New("its first key is below its declared range")
+	case found.Rows > 0 && bytes.Compare(found.MaxKey, declared.MaxKey) > 0:
+		return errors.New("its last key is above its declared range")
+	case differ(found.Digest, declared.Digest):
+		return fmt.Errorf("its rows have digest %016x, not its declared %016x", *found.Digest, *declared.Digest)
+	case differ(found.ColumnDigest, declared.ColumnDigest):
+		return fmt.Errorf("its rows have column digest %016x, not its declared %016x", *found.ColumnDigest, *declared.ColumnDigest)
+	}
+	return nil
+}
+
+// One connection to a remote store carries far less than a worker can merge, so another is used for each such part of a job.
+const bytesPerConnection = 16 << 20
+
+// mergeFiles copies each input with one request, which a format that reads column by column could not do for itself.
+func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMerger) (worker.Result, error) {
+	var all []*Input
+	var total uint64
+	runs := make([][]Input, len(task.Job.GetInputs()))
+	for i, run := range task.Job.GetInputs() {
+		runs[i] = make([]Input, len(run.Files))
+		for j, file := range run.Files {
+			runs[i][j].File = file
+			all, total = append(all, &runs[i][j]), total+file.Bytes
+		}
+	}
+	group, copying := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range min(max(r.store.width(), int(min(total/bytesPerConnection, maxOpening))), len(all)) {
+		scratch := task.NewScratch()
+		defer scratch.Close()
+		group.Go(func() (err error) {
+			for i := taken.Add(1) - 1; int(i) < len(all) && err == nil; i = taken.Add(1) - 1 {
+				all[i].Data, err = r.copyInput(copying, task, all[i].File, scratch)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return worker.Result{}, err
+	}
+	return codec.MergeFiles(ctx, task, runs)
+}
+
+func (r *merger) copyInput(ctx context.Context, task *worker.Task, file *tampv1.File, to *worker.Scratch) (*io.SectionReader, error) {
+	began := time.Now()
+	body, err := task.Open(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	r.store.saw(time.Since(began))
+	return to.Append(body, int64(file.Bytes))
+}

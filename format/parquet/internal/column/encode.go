@@ -1,0 +1,229 @@
+package column
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/parquet-go/bitpack/unsafecast"
+	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
+	"github.com/parquet-go/parquet-go/encoding/delta"
+	"github.com/parquet-go/parquet-go/encoding/rle"
+	footer "github.com/parquet-go/parquet-go/format"
+)
+
+// A column keeps an encoding of its inputs, or gets one of three that pyarrow, DuckDB, polars and Spark all read: plain,
+// dictionary, or deltas for integers. Byte-stream split is often the smallest for floats, but Spark's usual reader lacks
+// it, so it is only ever kept.
+
+const (
+	// Encodings of numbers are compared on this many values, if a chunk's first page has them.
+	trialValues = 4096
+	// A dictionary costs several times the processor time of deltas, so it must save this part of the bytes.
+	dictionaryHandicap = 1.05
+)
+
+func (l *Leaf) hasIntegers() bool { return l.Type == footer.Int32 || l.Type == footer.Int64 }
+
+// followInputs chooses the encoding that most of the inputs' values had.
+func (p *Plan) followInputs() {
+	others := p.Inputs
+	others.values[footer.RLEDictionary] = 0
+	p.encoding, p.fallback = p.Inputs.usualEncoding(), others.usualEncoding()
+	// Inputs may store a decimal in other ways than the output does.
+	if !p.Leaf.allows(p.encoding) {
+		p.encoding = footer.Plain
+	}
+	if !p.Leaf.allows(p.fallback) {
+		p.fallback = footer.Plain
+	}
+	if p.Categories != nil {
+		p.encoding = footer.RLEDictionary
+	}
+	p.decided = p.Leaf.HasTexts() || p.Leaf.Type == footer.Boolean
+}
+
+func (l *Leaf) allows(encoding footer.Encoding) bool {
+	switch encoding {
+	case footer.Plain:
+		return true
+	case footer.RLEDictionary:
+		return l.Type != footer.Boolean
+	case footer.RLE:
+		return l.Type == footer.Boolean
+	case footer.DeltaBinaryPacked:
+		return l.hasIntegers()
+	case footer.DeltaLengthByteArray:
+		return l.Type == footer.ByteArray
+	case footer.DeltaByteArray:
+		return l.Type == footer.ByteArray || l.Type == footer.FixedLenByteArray
+	case footer.ByteStreamSplit:
+		return l.Width > 0
+	default:
+		return false
+	}
+}
+
+// tryEncodings decides on the encoding that makes the least of the first numbers, in their merged order.
+func (w *Writer) tryEncodings() error {
+	if len(w.numbers) < trialValues {
+		return nil
+	}
+	plan, inputs := w.plan, &w.plan.Inputs
+	least := math.Inf(1)
+	for encoding, wanted := range [...]bool{
+		footer.Plain:             !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
+		footer.DeltaBinaryPacked: w.leaf.hasIntegers(),
+		footer.ByteStreamSplit:   inputs.uses(footer.ByteStreamSplit),
+	} {
+		if !wanted {
+			continue
+		}
+		size, err := w.bytesPerValue(footer.Encoding(encoding))
+		if err != nil {
+			return err
+		}
+		if size < least {
+			least, plan.fallback = size, footer.Encoding(encoding)
+		}
+	}
+	plan.encoding, plan.decided = plan.fallback, true
+	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 {
+		return nil
+	}
+	size, err := w.bytesPerValue(footer.RLEDictionary)
+	// A sample has too few values to show what a whole chunk's dictionary and codes take. The inputs' chunks show that.
+	size += float64(inputs.dictionaryBytes) / float64(inputs.values[footer.RLEDictionary])
+	moreEntries := float64(inputs.entries) / float64(inputs.dictionaries) / float64(len(w.dictionary.keys))
+	size += min(size, math.Log2(max(moreEntries, 1))/8)
+	w.dictionary.reset()
+	if size*dictionaryHandicap < least {
+		plan.encoding = footer.RLEDictionary
+	}
+	return err
+}
+
+func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
+	w.page = w.page[:0]
+	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
+		return 0, err
+	}
+	stored, err := compress(w.chunk.Metadata.Codec, &w.packed, w.page)
+	return float64(len(stored)) / trialValues, err
+}
+
+// encodePage sets w.page to the current page's levels and values.
+func (w *Writer) encodePage() error {
+	w.page = w.page[:0]
+	if err := w.appendLevels(w.repetitions, w.leaf.MaxRepetition); err != nil {
+		return err
+	}
+	if err := w.appendLevels(w.definitions, w.leaf.MaxDefinition); err != nil {
+		return err
+	}
+	if w.leaf.HasTexts() {
+		return w.encodeValues(w.encoding)
+	}
+	return w.encodeNumbers(w.numbers, w.encoding)
+}
+
+func (w *Writer) appendLevels(levels []byte, most byte) (err error) {
+	if most == 0 {
+		return nil
+	}
+	w.encoded, err = (&rle.Encoding{BitWidth: int(levelWidth(most))}).EncodeLevels(w.encoded, levels)
+	w.page = append(binary.LittleEndian.AppendUint32(w.page, uint32(len(w.encoded))), w.encoded...)
+	return err
+}
+
+func (w *Writer) encodeNumbers(numbers []uint64, encoding footer.Encoding) (err error) {
+	switch {
+	case encoding == footer.Plain:
+		w.page = w.leaf.appendPlain(w.page, numbers)
+		return nil
+	case encoding == footer.RLE:
+		return w.appendLevels(narrow(&w.data, numbers), 1)
+	case encoding == footer.RLEDictionary:
+		w.dictionary.encodeNumbers(Resize(&w.codes, len(numbers)), numbers)
+		return w.encodeValues(encoding)
+	case encoding == footer.ByteStreamSplit:
+		w.data = w.leaf.appendPlain(w.data[:0], numbers)
+		return w.encodeValues(encoding)
+	case w.leaf.Width == 4:
+		w.encoded, err = new(delta.BinaryPackedEncoding).EncodeInt32(w.encoded, narrow(&w.integers32, numbers))
+	default:
+		w.encoded, err = new(delta.BinaryPackedEncoding).EncodeInt64(w.encoded, unsafecast.Slice[int64](numbers))
+	}
+	w.page = append(w.page, w.encoded...)
+	return err
+}
+
+func narrow[T byte | int32](to *[]T, numbers []uint64) []T {
+	out := Resize(to, len(numbers))[:len(numbers)]
+	for i, number := range numbers {
+		out[i] = T(number)
+	}
+	return out
+}
+
+// encodeValues appends what waits in codes, or in data and offsets, to the page.
+func (w *Writer) encodeValues(encoding footer.Encoding) (err error) {
+	switch encoding {
+	case footer.RLEDictionary:
+		w.encoded, err = new(rle.DictionaryEncoding).EncodeInt32(w.encoded, w.codes)
+	case footer.ByteStreamSplit:
+		w.encoded, err = new(bytestreamsplit.Encoding).EncodeFixedLenByteArray(w.encoded, w.data, w.leaf.Width)
+	case footer.DeltaByteArray:
+		w.encoded, err = new(delta.ByteArrayEncoding).EncodeByteArray(w.encoded, w.data, w.offsets)
+	case footer.DeltaLengthByteArray:
+		w.encoded, err = new(delta.LengthByteArrayEncoding).EncodeByteArray(w.encoded, w.data, w.offsets)
+	default:
+		w.page = append(w.page, w.data...)
+		return nil
+	}
+	w.page = append(w.page, w.encoded...)
+	return err
+}
+
+// appendPlain appends numbers in the plain encoding.
+func (l *Leaf) appendPlain(to []byte, numbers []uint64) []byte {
+	switch l.Width {
+	case 8:
+		out := Extend(&to, 8*len(numbers))
+		for i, number := range numbers {
+			binary.LittleEndian.PutUint64(out[8*i:8*i+8], number)
+		}
+	case 4:
+		out := Extend(&to, 4*len(numbers))
+		for i, number := range numbers {
+			binary.LittleEndian.PutUint32(out[4*i:4*i+4], uint32(number))
+		}
+	default:
+		out := Extend(&to, (len(numbers)+7)/8)
+		clear(out)
+		for i, boolean := range numbers {
+			out[i/8] |= byte(boolean) << (i % 8)
+		}
+	}
+	return to
+}
+
+// AppendValue appends the plain bytes of one item's value, without a length. A boolean takes a byte.
+func (l *Leaf) AppendValue(to []byte, v *Vector, item int) []byte {
+	if l.HasTexts() {
+		return append(to, v.Texts[item].Data...)
+	}
+	return l.appendPlain(to, v.Numbers[item:item+1])
+}
+
+// ParseValue undoes AppendValue, and returns a vector of one item. It fails if data has the wrong length.
+func (l *Leaf) ParseValue(data []byte) (v Vector, ok bool) {
+	if l.HasTexts() {
+		v.Texts = []*Text{NewText(data)}
+	} else {
+		v.Numbers = make([]uint64, 1)
+	}
+	if l.Type != footer.ByteArray && len(data) != max(l.Width, 1) {
+		return Vector{}, false
+	}
+	return v, (&valueReader{leaf: l, layout: plain, plain: data}).readNumbers(v.Numbers) == nil
+}

@@ -1,0 +1,172 @@
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/parquet-go/bitpack"
+)
+
+// hybrid decodes Parquet's mixture of repeated and bit-packed values, a run at a time. parquet-go decodes only whole
+// pages, and allocates whatever a damaged run's length asks for.
+type hybrid struct {
+	// data has at least padding bytes of capacity beyond its end.
+	data  []byte
+	width uint
+	// One value is still to be given repeats times, or else packed more values follow in data, in groups of eight.
+	value           int32
+	repeats, packed int
+}
+
+var errHybrid = errors.New("a page has fewer levels or dictionary codes than values")
+
+// nextRun reads headers until a run has values left.
+func (h *hybrid) nextRun() error {
+	for h.repeats == 0 && h.packed == 0 {
+		header, n := binary.Uvarint(h.data)
+		if n <= 0 || header > 1<<32 {
+			return errHybrid
+		}
+		h.data = h.data[n:]
+		if header&1 == 1 {
+			h.packed = int(header>>1) * 8
+			if h.width > 0 {
+				// Some writers leave out the end of the last group, if it holds no values.
+				h.packed = min(h.packed, len(h.data)*8/int(h.width))
+			}
+			continue
+		}
+		size := int(h.width+7) / 8
+		if size > len(h.data) {
+			return errHybrid
+		}
+		var value [4]byte
+		copy(value[:], h.data[:size])
+		h.value, h.repeats, h.data = int32(binary.LittleEndian.Uint32(value[:])), int(header>>1), h.data[size:]
+	}
+	return nil
+}
+
+// takePacked returns the bytes of up to limit packed values, and how many those are. limit is a multiple of 8.
+func (h *hybrid) takePacked(limit int) (packed []byte, n int) {
+	n = min(h.packed, limit)
+	size := (n*int(h.width) + 7) / 8
+	packed, h.data, h.packed = h.data[:size], h.data[size:], h.packed-n
+	return packed, n
+}
+
+// decodeLevels sets *levels to n values of at most most.
+func decodeLevels(levels *[]byte, data []byte, n int, most byte) error {
+	h := hybrid{data: data, width: levelWidth(most)}
+	// Packed levels are stored eight at a time, so the last store may reach past n.
+	out := Resize(levels, n+8)
+	*levels = out[:n]
+	for at := 0; at < n; {
+		if err := h.nextRun(); err != nil {
+			return err
+		}
+		if h.repeats > 0 {
+			if h.value > int32(most) {
+				return errLevel
+			}
+			end := min(at+h.repeats, n)
+			Fill(out[at:end], byte(h.value))
+			at, h.repeats = end, 0
+			continue
+		}
+		packed, count := h.takePacked((n - at + 7) &^ 7)
+		if !unpackLevels(out[at:], packed, min(count, n-at), h.width, most) {
+			return errLevel
+		}
+		at += count
+	}
+	return nil
+}
+
+var errLevel = errors.New("it has a level that its type does not allow")
+
+// unpackLevels spreads eight levels at a time over the bytes of a word. It reports whether all n are at most most,
+// which is below 128.
+func unpackLevels(out, packed []byte, n int, width uint, most byte) bool {
+	const ones = 0x0101010101010101
+	packed = packed[:len(packed)+8]
+	four, two, one := uint64(1)<<(4*width)-1, (uint64(1)<<(2*width)-1)*0x0000000100000001, (uint64(1)<<width-1)*0x0001000100010001
+	// Adding this sets the top bit of each byte that is too large.
+	headroom, tooLarge := uint64(127-most)*ones, uint64(0)
+	for at, from := 0, uint(0); at < n; at, from = at+8, from+width {
+		word := binary.LittleEndian.Uint64(packed[from:])
+		word = word&four | word>>(4*width&63)&four<<32
+		word = word&two | word>>(2*width&63)&two<<16
+		word = word&one | word>>(width&63)&one<<8
+		if n-at < 8 {
+			word &= 1<<(8*(n-at)) - 1
+		}
+		tooLarge |= word + headroom
+		binary.LittleEndian.PutUint64(out[at:], word)
+	}
+	return tooLarge&(0x80*ones) == 0
+}
+
+// codeReader gives the dictionary codes of one page.
+type codeReader struct {
+	hybrid
+	// unpacked is the unread end of buffer.
+	unpacked, buffer []int32
+}
+
+// codesAtOnce is the length of the bit-packed runs that most writers make.
+const codesAtOnce = 512
+
+func (c *codeReader) reset(data []byte) error {
+	c.hybrid, c.unpacked = hybrid{}, nil
+	if len(data) == 0 {
+		return nil // The page may have only nulls.
+	}
+	if data[0] > 32 {
+		return errors.New("a page's dictionary codes have over 32 bits")
+	}
+	c.hybrid = hybrid{data: data[1:], width: uint(data[0])}
+	return nil
+}
+
+var errCode = errors.New("a page has a code that is not in its dictionary")
+
+// lookUp fills out with the dictionary's entries for the next codes.
+func lookUp[T any](c *codeReader, out, dictionary []T) error {
+	for len(out) > 0 {
+		if len(c.unpacked) == 0 {
+			if err := c.nextRun(); err != nil {
+				return err
+			}
+			if c.repeats > 0 {
+				if uint(uint32(c.value)) >= uint(len(dictionary)) {
+					return errCode
+				}
+				n := min(c.repeats, len(out))
+				Fill(out[:n], dictionary[c.value])
+				out, c.repeats = out[n:], c.repeats-n
+				continue
+			}
+			c.unpack()
+		}
+		n := min(len(c.unpacked), len(out))
+		for i, code := range c.unpacked[:n] {
+			if uint(uint32(code)) >= uint(len(dictionary)) {
+				return errCode
+			}
+			out[i] = dictionary[uint32(code)]
+		}
+		out, c.unpacked = out[n:], c.unpacked[n:]
+	}
+	return nil
+}
+
+func (c *codeReader) unpack() {
+	packed, n := c.takePacked(codesAtOnce)
+	c.unpacked = Resize(&c.buffer, n)
+	if c.width == 0 {
+		clear(c.unpacked)
+	} else {
+		bitpack.Unpack(c.unpacked, packed, c.width)
+	}
+}

@@ -1,0 +1,201 @@
+package column
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	footer "github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	// Longer minimums and maximums would swell the footer.
+	maxBoundBytes = 4096
+	signBit       = 1 << 63
+)
+
+// statistics collects the bounds of a chunk's pages. Readers skip pages and row groups by them, so a chunk has none
+// if they would leave out any of its values, as they would a NaN.
+type statistics struct {
+	leaf   *Leaf
+	usable bool
+	nulls  int64
+	index  footer.ColumnIndex
+	// least and most bound the current page's texts, if it has any.
+	least, most []byte
+	hasTexts    bool
+}
+
+func (s *statistics) reset(leaf *Leaf) {
+	*s = statistics{leaf: leaf, usable: leaf.Order != Unordered, least: s.least, most: s.most}
+}
+
+// compare orders two bounds.
+func (s *statistics) compare(a, b []byte) int {
+	switch {
+	case !s.leaf.HasTexts():
+		x, _ := s.leaf.ParseValue(a)
+		y, _ := s.leaf.ParseValue(b)
+		return cmp.Compare(s.leaf.Rank(x.Numbers[0]), s.leaf.Rank(y.Numbers[0]))
+	case s.leaf.Order == Signed:
+		return compareIntegers(a, b)
+	default:
+		return bytes.Compare(a, b)
+	}
+}
+
+// Rank maps a number to an unsigned integer of the same order. The two zeros are equal, and NaN is the greatest.
+func (l *Leaf) Rank(number uint64) uint64 {
+	switch l.Order {
+	case Signed:
+		return number ^ signBit
+	case Floating:
+		f := l.Float(number)
+		if math.IsNaN(f) {
+			return math.MaxUint64
+		}
+		if f < 0 {
+			return ^(math.Float64bits(f) | signBit)
+		}
+		return math.Float64bits(f) | signBit
+	default:
+		// Extending the sign of an unsigned 32-bit integer does not change its order.
+		return number
+	}
+}
+
+// Ranks sets ranks to the Rank of each number.
+func (l *Leaf) Ranks(ranks, numbers []uint64) {
+	ranks = ranks[:len(numbers)]
+	if l.Order == Floating {
+		for i, number := range numbers {
+			ranks[i] = l.Rank(number)
+		}
+		return
+	}
+	flip := l.Rank(0)
+	for i, number := range numbers {
+		ranks[i] = number ^ flip
+	}
+}
+
+func (s *statistics) addText(text []byte) {
+	if !s.usable {
+		return
+	}
+	// A bound that is too long is cut here only to save copying. It is then never used.
+	text = text[:min(len(text), maxBoundBytes+1)]
+	if !s.hasTexts || s.compare(text, s.least) < 0 {
+		s.least = append(s.least[:0], text...)
+	}
+	if !s.hasTexts || s.compare(text, s.most) > 0 {
+		s.most = append(s.most[:0], text...)
+	}
+	s.hasTexts = true
+}
+
+func (s *statistics) addTexts(texts []*Text) {
+	if !s.usable || len(texts) == 0 {
+		return
+	}
+	compare := bytes.Compare
+	if s.leaf.Order == Signed {
+		compare = compareIntegers
+	}
+	least, most := texts[0].Data, texts[0].Data
+	for _, text := range texts[1:] {
+		if compare(text.Data, most) > 0 {
+			most = text.Data
+		} else if compare(text.Data, least) < 0 {
+			least = text.Data
+		}
+	}
+	s.addText(least)
+	s.addText(most)
+}
+
+// boundNumbers sets least and most.
+func (s *statistics) boundNumbers(numbers []uint64) {
+	var bounds [2]uint64
+	switch s.leaf.Order {
+	case Floating:
+		bounds = s.boundFloats(numbers)
+	case Signed:
+		bounds = boundIntegers[int64](numbers)
+	default:
+		bounds = boundIntegers[uint64](numbers)
+	}
+	s.least, s.most = s.leaf.appendPlain(s.least[:0], bounds[:1]), s.leaf.appendPlain(s.most[:0], bounds[1:])
+}
+
+func boundIntegers[T int64 | uint64](numbers []uint64) [2]uint64 {
+	least, most := T(numbers[0]), T(numbers[0])
+	for _, number := range numbers {
+		least, most = min(least, T(number)), max(most, T(number))
+	}
+	return [2]uint64{uint64(least), uint64(most)}
+}
+
+func (s *statistics) boundFloats(numbers []uint64) [2]uint64 {
+	// Inverting all but the sign of a negative float makes its bits a signed integer of the same order, and undoes
+	// itself. That holds for a FLOAT too, whose sign is extended. NaNs come at either end.
+	magnitude := uint64(1)<<(8*s.leaf.Width-1) - 1
+	flip := func(number uint64) uint64 { return number ^ uint64(int64(number)>>63)&magnitude }
+	least, most := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, number := range numbers {
+		rank := int64(flip(number))
+		least, most = min(least, rank), max(most, rank)
+	}
+	bounds := [2]uint64{flip(uint64(least)), flip(uint64(most))}
+	for i, zero := range [2]uint64{^magnitude, 0} {
+		f := s.leaf.Float(bounds[i])
+		s.usable = s.usable && !math.IsNaN(f)
+		// The specification asks for -0 as a minimum and +0 as a maximum.
+		if f == 0 {
+			bounds[i] = zero
+		}
+	}
+	return bounds
+}
+
+// endPage is given the page's numbers, if the column has numbers.
+func (s *statistics) endPage(numbers []uint64, items, nulls int) {
+	s.nulls += int64(nulls)
+	s.hasTexts = false
+	if nulls == items {
+		s.least, s.most = s.least[:0], s.most[:0]
+	} else if s.usable && !s.leaf.HasTexts() {
+		s.boundNumbers(numbers)
+	}
+	s.usable = s.usable && max(len(s.least), len(s.most)) <= maxBoundBytes
+	if s.usable {
+		index := &s.index
+		index.NullPages, index.NullCounts = append(index.NullPages, nulls == items), append(index.NullCounts, int64(nulls))
+		index.MinValues = append(index.MinValues, append([]byte{}, s.least...))
+		index.MaxValues = append(index.MaxValues, append([]byte{}, s.most...))
+	}
+}
+
+func (s *statistics) endChunk() (footer.Statistics, *footer.ColumnIndex) {
+	whole := footer.Statistics{NullCount: s.nulls}
+	if !s.usable {
+		return whole, nil
+	}
+	index := s.index
+	var minimums, maximums [][]byte
+	for i, onlyNulls := range index.NullPages {
+		if !onlyNulls {
+			minimums, maximums = append(minimums, index.MinValues[i]), append(maximums, index.MaxValues[i])
+		}
+	}
+	if len(minimums) > 0 {
+		whole.MinValue, whole.MaxValue = slices.MinFunc(minimums, s.compare), slices.MaxFunc(maximums, s.compare)
+		whole.IsMinValueExact, whole.IsMaxValueExact = thrift.New(true), thrift.New(true)
+	}
+	if slices.IsSortedFunc(minimums, s.compare) && slices.IsSortedFunc(maximums, s.compare) {
+		index.BoundaryOrder = footer.Ascending
+	}
+	return whole, &index
+}

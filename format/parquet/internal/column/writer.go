@@ -1,0 +1,326 @@
+package column
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	footer "github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
+	pageItems = 1 << 15
+	pageBytes = 512 << 10
+	// Once its dictionary is this large, the rest of a chunk does without.
+	dictionaryBytes = 1 << 20
+)
+
+// Plan is what a Writer knows of one column, from one chunk to the next.
+type Plan struct {
+	Leaf *Leaf
+	// Inputs says how the column was stored before.
+	Inputs Usage
+	// Categories, if not nil, are each chunk's dictionary. Arrow's readers take the order of the values from it.
+	Categories [][]byte
+
+	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
+	encoding, fallback footer.Encoding
+	decided            bool
+	// pages numbers the pages, from 1.
+	pages uint32
+}
+
+// Sink is where pages wait until their file is put together.
+type Sink interface {
+	io.Writer
+	Size() int64
+}
+
+// Chunk is a column chunk whose pages are in a Sink. The offsets in its metadata and index are from its own start.
+type Chunk struct {
+	Metadata footer.ColumnMetaData
+	// Pages are the chunk's bytes, in order. Filter is its Bloom filter, and may be empty.
+	Pages  []Extent
+	Filter Extent
+	// Bounds is nil if the pages' minimums and maximums would mislead.
+	Bounds  *footer.ColumnIndex
+	Offsets footer.OffsetIndex
+}
+
+// A Writer writes one chunk after another, and reuses its memory. It copies what it needs of the texts that it is
+// given, and marks them, so a text must go to the chunks of one Plan only.
+type Writer struct {
+	plan  *Plan
+	leaf  *Leaf
+	sink  Sink
+	chunk *Chunk
+	// encoding is that of the current page. It is not yet chosen for the first page of numbers.
+	encoding footer.Encoding
+	// firstPage is the number of the chunk's first page, and rows counts those of the pages that have ended.
+	firstPage uint32
+	rows      int64
+
+	// The current page has items items. Its values wait in numbers, or if they are texts in codes, or in data and offsets.
+	items                    int
+	definitions, repetitions []byte
+	numbers                  []uint64
+	codes                    []int32
+	data                     []byte
+	offsets                  []uint32
+
+	dictionary dictionary
+	statistics statistics
+	// hashes are of the values that are in no dictionary, if the chunk gets a Bloom filter.
+	hashes []uint64
+
+	present               []*Text
+	integers32            []int32
+	page, encoded, packed []byte
+}
+
+// Start begins a chunk.
+func (w *Writer) Start(plan *Plan, sink Sink) {
+	plan.pages++
+	w.plan, w.leaf, w.sink, w.firstPage, w.rows, w.hashes = plan, plan.Leaf, sink, plan.pages, 0, w.hashes[:0]
+	w.chunk = &Chunk{Metadata: footer.ColumnMetaData{Type: w.leaf.Type, Codec: plan.Inputs.usualCodec()}}
+	w.resetPage()
+	w.dictionary.reset()
+	w.statistics.reset(w.leaf)
+	if !plan.decided {
+		plan.followInputs()
+	}
+	w.encoding = plan.encoding
+	for _, category := range plan.Categories {
+		w.dictionary.encodeText(NewText(category), true)
+	}
+}
+
+func (w *Writer) resetPage() {
+	w.items, w.definitions, w.repetitions = 0, w.definitions[:0], w.repetitions[:0]
+	w.numbers, w.codes, w.data, w.offsets = w.numbers[:0], w.codes[:0], w.data[:0], append(w.offsets[:0], 0)
+}
+
+// Write adds whole rows.
+func (w *Writer) Write(v *Vector) error {
+	for from := 0; from < v.Len(); {
+		to := w.pageEnd(v, from)
+		w.add(v.Slice(from, to))
+		from = to
+		if w.items >= pageItems || len(w.data) >= pageBytes || w.dictionaryIsFull() {
+			if err := w.endPage(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pageEnd returns how far the items of v, from from, may go into the current page. A row is never split.
+func (w *Writer) pageEnd(v *Vector, from int) int {
+	to := min(v.Len(), from+pageItems-w.items)
+	if w.encoding != footer.RLEDictionary && w.leaf.HasTexts() {
+		room, end := pageBytes-len(w.data), from
+		for ; end < to && room > 0; end++ {
+			room -= 4 + len(v.Texts[end].Data)
+		}
+		to = end
+	}
+	for to < len(v.Repetitions) && v.Repetitions[to] != 0 {
+		to++
+	}
+	return to
+}
+
+func (w *Writer) dictionaryIsFull() bool {
+	size := max(len(w.dictionary.data), len(w.dictionary.keys)*w.leaf.Width)
+	return w.encoding == footer.RLEDictionary && size >= dictionaryBytes && w.plan.Categories == nil
+}
+
+func (w *Writer) add(v Vector) {
+	w.items += v.Len()
+	w.definitions, w.repetitions = append(w.definitions, v.Definitions...), append(w.repetitions, v.Repetitions...)
+	nulls := v.Nulls(w.leaf)
+	switch {
+	case !w.leaf.HasTexts() && nulls == 0:
+		w.numbers = append(w.numbers, v.Numbers...)
+	case !w.leaf.HasTexts():
+		appendPresent(&w.numbers, v.Numbers, v.Definitions, w.leaf.MaxDefinition)
+	case nulls == 0:
+		w.addTexts(v.Texts)
+	default:
+		w.present = w.present[:0]
+		appendPresent(&w.present, v.Texts, v.Definitions, w.leaf.MaxDefinition)
+		w.addTexts(w.present)
+	}
+}
+
+func appendPresent[T any](to *[]T, slots []T, definitions []byte, most byte) {
+	out, n := Extend(to, len(slots)), 0
+	for i, value := range slots[:len(definitions)] {
+		out[n] = value
+		n += One(definitions[i] == most)
+	}
+	*to = (*to)[:len(*to)-len(slots)+n]
+}
+
+func (w *Writer) addTexts(texts []*Text) {
+	if w.encoding == footer.RLEDictionary {
+		codes, page := Extend(&w.codes, len(texts))[:len(texts)], w.plan.pages
+		for i, text := range texts {
+			if text.page != page {
+				w.meet(text)
+			}
+			codes[i] = text.code
+		}
+		return
+	}
+	w.statistics.addTexts(texts)
+	data := w.data
+	if w.encoding == footer.Plain && w.leaf.Width == 0 {
+		for _, text := range texts {
+			data = append(binary.LittleEndian.AppendUint32(data, uint32(len(text.Data))), text.Data...)
+		}
+	} else {
+		for _, text := range texts {
+			data = append(data, text.Data...)
+			w.offsets = append(w.offsets, uint32(len(data)))
+		}
+	}
+	w.data = data
+	if w.filtersEveryValue() {
+		for _, text := range texts {
+			w.hashes = append(w.hashes, text.Hash)
+		}
+	}
+}
+
+// meet does what is needed only once for each page in which an entry of an input's dictionary appears.
+func (w *Writer) meet(text *Text) {
+	if text.page < w.firstPage {
+		text.code = w.dictionary.encodeText(text, w.leaf.Width == 0)
+	}
+	text.page = w.plan.pages
+	w.statistics.addText(text.Data)
+}
+
+func (w *Writer) endPage() error {
+	if w.items == 0 {
+		return nil
+	}
+	if !w.plan.decided && w.rows == 0 {
+		if err := w.tryEncodings(); err != nil {
+			return err
+		}
+		w.encoding = w.plan.encoding
+	}
+	if err := w.encodePage(); err != nil {
+		return err
+	}
+	header := footer.DataPageHeader{NumValues: int32(w.items), Encoding: w.encoding, DefinitionLevelEncoding: footer.RLE, RepetitionLevelEncoding: footer.RLE}
+	nulls := (&Vector{Definitions: w.definitions}).Nulls(w.leaf)
+	header.Statistics.NullCount = int64(nulls)
+	offset := w.chunk.Metadata.TotalCompressedSize
+	extent, err := w.store(&footer.PageHeader{Type: footer.DataPage, DataPageHeader: thrift.New(header)}, w.encoding, w.page)
+	if err != nil {
+		return err
+	}
+	w.chunk.Pages = append(w.chunk.Pages, extent)
+	w.chunk.Offsets.PageLocations = append(w.chunk.Offsets.PageLocations,
+		footer.PageLocation{Offset: offset, CompressedPageSize: int32(extent.Length), FirstRowIndex: w.rows})
+	w.chunk.Metadata.NumValues += int64(w.items)
+	w.rows += int64(w.items - len(w.repetitions) + bytes.Count(w.repetitions, []byte{0}))
+	w.statistics.endPage(w.numbers, w.items, nulls)
+	if w.encoding != footer.RLEDictionary && w.filtersEveryValue() {
+		w.hashes = w.leaf.appendHashes(w.hashes, w.numbers)
+	}
+	if w.dictionaryIsFull() {
+		w.encoding = w.plan.fallback
+		// A dictionary that was mostly of values seen once is not worth starting again.
+		if 2*int64(len(w.dictionary.keys)) > w.chunk.Metadata.NumValues {
+			w.plan.encoding, w.plan.decided = w.plan.fallback, true
+		}
+	}
+	w.plan.pages++
+	w.resetPage()
+	return nil
+}
+
+// store compresses a page, and writes it to the sink after its header.
+func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page []byte) (Extent, error) {
+	metadata := &w.chunk.Metadata
+	if len(page) > maxPageBytes {
+		return Extent{}, errors.New("a row takes over 1 GiB in one column")
+	}
+	stored, err := compress(metadata.Codec, &w.packed, page)
+	if err != nil {
+		return Extent{}, err
+	}
+	header.UncompressedPageSize, header.CompressedPageSize = int32(len(page)), int32(len(stored))
+	header.CRC = int32(crc32.ChecksumIEEE(stored))
+	extent, err := w.writeAfter(header, stored)
+	metadata.TotalCompressedSize += extent.Length
+	metadata.TotalUncompressedSize += extent.Length - int64(len(stored)) + int64(len(page))
+	at := slices.IndexFunc(metadata.EncodingStats, func(s footer.PageEncodingStats) bool { return s.PageType == header.Type && s.Encoding == encoding })
+	if at < 0 {
+		at = len(metadata.EncodingStats)
+		metadata.EncodingStats = append(metadata.EncodingStats, footer.PageEncodingStats{PageType: header.Type, Encoding: encoding})
+	}
+	metadata.EncodingStats[at].Count++
+	return extent, err
+}
+
+func (w *Writer) writeAfter(header any, body []byte) (Extent, error) {
+	encoded, err := Marshal(header)
+	if err != nil {
+		return Extent{}, err
+	}
+	extent := Extent{w.sink.Size(), int64(len(encoded) + len(body))}
+	if _, err := w.sink.Write(encoded); err != nil {
+		return Extent{}, err
+	}
+	_, err = w.sink.Write(body)
+	return extent, err
+}
+
+// Finish ends the chunk, which must have a row.
+func (w *Writer) Finish() (*Chunk, error) {
+	if err := w.endPage(); err != nil {
+		return nil, err
+	}
+	chunk, metadata := w.chunk, &w.chunk.Metadata
+	if metadata.EncodingStats[0].Encoding == footer.RLEDictionary {
+		if err := w.writeDictionary(); err != nil {
+			return nil, err
+		}
+	}
+	metadata.Encoding = []footer.Encoding{footer.RLE}
+	for _, stats := range metadata.EncodingStats {
+		if !slices.Contains(metadata.Encoding, stats.Encoding) {
+			metadata.Encoding = append(metadata.Encoding, stats.Encoding)
+		}
+	}
+	metadata.Statistics, chunk.Bounds = w.statistics.endChunk()
+	return chunk, w.writeFilter()
+}
+
+// writeDictionary puts the dictionary, which is whole only now, before the chunk's other pages.
+func (w *Writer) writeDictionary() error {
+	page := w.dictionary.data
+	if !w.leaf.HasTexts() {
+		w.page = w.leaf.appendPlain(w.page[:0], w.dictionary.keys)
+		page = w.page
+	}
+	header := footer.DictionaryPageHeader{NumValues: int32(len(w.dictionary.keys)), Encoding: footer.Plain}
+	extent, err := w.store(&footer.PageHeader{Type: footer.DictionaryPage, DictionaryPageHeader: thrift.New(header)}, footer.Plain, page)
+	w.chunk.Pages = slices.Insert(w.chunk.Pages, 0, extent)
+	w.chunk.Metadata.DataPageOffset = extent.Length
+	for i := range w.chunk.Offsets.PageLocations {
+		w.chunk.Offsets.PageLocations[i].Offset += extent.Length
+	}
+	return err
+}

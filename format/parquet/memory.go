@@ -1,0 +1,155 @@
+package parquet
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/format"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A pass holds pages as large as the inputs' writers made them, and pyarrow puts 1,024 values in a page however large
+// they are. So a job reads the headers of all pages first, and reserves what they need. If that is too much, it first
+// rewrites the files with large pages, one at a time, into small ones.
+const (
+	// A job keeps its readers within this if it can.
+	readerAllowance = 128 << 20
+	// A file whose readers need less than this for each column is not worth rewriting.
+	smallReaderBytes = 8 << 20
+	// Readers stay open between windows if all of them together need no more than this, or a lone file has few columns.
+	openReaderBytes = 64 << 20
+	fewColumns      = 16
+	// What a pass needs beside its readers: a window's order, and the vectors and pages of a batch.
+	passBytes = 32 << 20
+	// About what a chunk's part of a footer takes in memory.
+	chunkMetadataBytes = 700
+)
+
+// need is the memory that reading a file takes.
+type need struct {
+	// inTurn is for the sort columns and one other at a time, and atOnce for all columns.
+	inTurn, atOnce int64
+	// largest is for the worst one.
+	largest int64
+}
+
+// survey tells the columns' plans how a file stores them.
+func (p *pass) survey(in *input) (n need, err error) {
+	defer survive(&err)
+	var other int64
+	for _, c := range p.columns {
+		a := newAdapter(in.schema, c.leaf)
+		var most int64
+		for group := 0; a.hasValues && group < len(in.groups); group++ {
+			memory, err := c.plan.Inputs.Survey(&a.source.stored, in.data, in.chunk(group, a.source))
+			if err != nil {
+				return need{}, fmt.Errorf("reading column %q: %w", a.source.path, err)
+			}
+			most = max(most, memory)
+		}
+		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
+		if slices.Contains(p.keys, c) {
+			n.inTurn += most
+		} else {
+			other = max(other, most)
+		}
+	}
+	n.inTurn += other
+	return n, nil
+}
+
+// fitInMemory surveys the inputs, and reserves what the pass needs.
+func (j *job) fitInMemory(p *pass) (release func(), err error) {
+	needs := map[*input]need{}
+	var rows, chunks, decoded int64
+	for _, in := range j.inputs {
+		if needs[in], err = p.survey(in); err != nil {
+			return nil, in.blame(err)
+		}
+		rows, chunks, decoded = rows+in.rows, chunks+int64(len(in.groups)*len(in.leaves)), decoded+in.rows*in.bytesPerRow()
+	}
+	rewrite := j.totalNeed(needs).inTurn > min(readerAllowance, j.task.MemoryLimit()/2)
+	for _, in := range j.inputs {
+		if err := j.checkRowDigest(in, needs[in]); err != nil {
+			return nil, err
+		}
+		if rewrite && needs[in].largest > smallReaderBytes {
+			if needs[in], err = j.rewrite(in, needs[in]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	total := j.totalNeed(needs)
+	readers := total.inTurn
+	if p.keepReaders = rows > windowRows-batchRows && total.atOnce <= min(openReaderBytes, j.task.MemoryLimit()/2); p.keepReaders {
+		readers = total.atOnce
+	}
+	// A small job needs only a few copies of its own values.
+	return j.task.ReserveMemory(j.ctx, readers+2*chunks*chunkMetadataBytes+min(passBytes, 16*decoded))
+}
+
+// totalNeed is for reading one file of each run.
+func (j *job) totalNeed(needs map[*input]need) (total need) {
+	for _, run := range j.runs {
+		var most need
+		for _, in := range run {
+			most.inTurn, most.atOnce = max(most.inTurn, needs[in].inTurn), max(most.atOnce, needs[in].atOnce)
+		}
+		total.inTurn, total.atOnce = total.inTurn+most.inTurn, total.atOnce+most.atOnce
+	}
+	return total
+}
+
+// checkRowDigest checks a file that has only the older kind of digest. That takes all its columns at once.
+func (j *job) checkRowDigest(in *input, n need) error {
+	if in.declared.Digest == nil || in.declared.ColumnDigest != nil {
+		return nil
+	}
+	release, err := j.task.ReserveMemory(j.ctx, n.atOnce)
+	if err != nil {
+		return err
+	}
+	defer release()
+	digest, err := j.rowDigest(in)
+	if err != nil {
+		return err
+	}
+	return in.blame(format.CheckFile(&tampv1.File{Digest: in.declared.Digest}, &tampv1.File{Digest: &digest}))
+}
+
+// rewrite replaces a file's bytes by a local copy with small pages. Its rows are checked later, with the others'.
+func (j *job) rewrite(in *input, before need) (after need, _ error) {
+	release, err := j.task.ReserveMemory(j.ctx, before.inTurn+passBytes)
+	if err != nil {
+		return need{}, err
+	}
+	defer release()
+	p, err := newPass(j.ctx, in.schema, j.options.SortBy, [][]*input{{in}})
+	if err != nil {
+		return need{}, err
+	}
+	if _, err := p.survey(in); err != nil {
+		return need{}, in.blame(err)
+	}
+	var copied *io.SectionReader
+	out := p.writeTo(j.task, math.MaxInt64, func(data *io.SectionReader, _ *tampv1.File) (err error) {
+		copied, err = j.scratch.Append(data, data.Size())
+		return err
+	})
+	defer out.close()
+	p.progress = j.task.Progress
+	if err := p.run(); err != nil {
+		return need{}, err
+	}
+	if err := out.endFile(); err != nil {
+		return need{}, err
+	}
+	smaller, err := openInput(copied, copied.Size(), in.schema)
+	if err != nil {
+		return need{}, err
+	}
+	in.data, in.size, in.groups = smaller.data, smaller.size, smaller.groups
+	return p.survey(in)
+}

@@ -1,0 +1,243 @@
+package parquet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sort"
+
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+const (
+	// createdBy is in the form that parquet-java must be able to parse, or it ignores the statistics of texts.
+	createdBy = "tamp version 1.0.0 (build columns)"
+	// A row group's bytes are known only once all its columns are written, so it is planned by an estimate, and files
+	// end between groups. With this many groups to a file, a file is within an eighth of its target if that is right.
+	groupsPerFile = 4
+	maxGroupBytes = 128 << 20
+	// About what the footer and the indexes take for a chunk, beside its bounds.
+	chunkOverheadBytes = 110
+)
+
+// output puts a pass's row groups together into files.
+type output struct {
+	task   *worker.Task
+	schema *schema
+	keys   []*node
+	// finished is given each file, whose bytes last only for the call, and what is known of it.
+	finished func(data *io.SectionReader, file *tampv1.File) error
+
+	targetBytes, groupBytes int64
+	// written and estimated are totals of the groups so far, and correct the estimates of later ones.
+	written, estimated float64
+
+	// pages takes the current window's pages. The open file may also have some in earlier.
+	pages   *worker.Scratch
+	earlier []*worker.Scratch
+	// groups are the open file's.
+	groups    []storedGroup
+	fileBytes int64
+}
+
+type storedGroup struct {
+	*rowGroup
+	pages *worker.Scratch
+}
+
+// writeTo makes a pass write files of about targetBytes. The caller closes the output.
+func (p *pass) writeTo(task *worker.Task, targetBytes int64, finished func(*io.SectionReader, *tampv1.File) error) *output {
+	p.out = &output{task: task, schema: p.schema, finished: finished, targetBytes: targetBytes, groupBytes: maxGroupBytes, pages: task.NewScratch()}
+	for _, c := range p.keys {
+		p.out.keys = append(p.out.keys, c.leaf)
+	}
+	var total int64
+	for _, in := range slices.Concat(p.runs...) {
+		total += in.size
+	}
+	if total > targetBytes {
+		p.out.groupBytes = min(targetBytes/groupsPerFile, maxGroupBytes)
+	}
+	return p.out
+}
+
+// isFull reports whether rows that took that many bytes in the inputs are enough for a row group.
+func (o *output) isFull(estimate float64) bool {
+	if o.estimated > 0 {
+		estimate *= o.written / o.estimated
+	}
+	return estimate >= float64(o.groupBytes)
+}
+
+func (g *rowGroup) size() (size int64) {
+	for _, chunk := range g.chunks {
+		statistics := &chunk.Metadata.Statistics
+		size += chunk.Metadata.TotalCompressedSize + chunk.Filter.Length + chunkOverheadBytes
+		size += int64((len(statistics.MinValue) + len(statistics.MaxValue)) * len(chunk.Pages))
+	}
+	return size
+}
+
+// addWindow takes the row groups whose pages are in o.pages.
+func (o *output) addWindow(groups []*rowGroup) error {
+	for _, group := range groups {
+		size := group.size()
+		if group.afterCut || !group.splitsKey && o.fileBytes+size/2 > o.targetBytes {
+			if err := o.endFile(); err != nil {
+				return err
+			}
+		}
+		group.batches = nil
+		o.groups, o.fileBytes = append(o.groups, storedGroup{group, o.pages}), o.fileBytes+size
+		o.written, o.estimated = o.written+float64(size), o.estimated+group.estimate
+	}
+	o.earlier, o.pages = append(o.earlier, o.pages), o.task.NewScratch()
+	return nil
+}
+
+// endFile does nothing if no file is open.
+func (o *output) endFile() error {
+	if len(o.groups) == 0 {
+		return nil
+	}
+	file := &tampv1.File{MinKey: o.groups[0].minKey, MaxKey: o.groups[len(o.groups)-1].maxKey, ColumnDigest: new(uint64), Tombstones: new(uint64)}
+	for _, group := range o.groups {
+		file.Rows += uint64(group.rows)
+		*file.ColumnDigest += group.digest
+	}
+	data, err := o.assemble(int64(file.Rows))
+	if err != nil {
+		return err
+	}
+	err = o.finished(io.NewSectionReader(data, 0, data.size), file)
+	for _, scratch := range o.earlier {
+		scratch.Close()
+	}
+	o.earlier, o.groups, o.fileBytes = nil, nil, 0
+	return err
+}
+
+func (o *output) close() {
+	for _, scratch := range append(o.earlier, o.pages) {
+		scratch.Close()
+	}
+}
+
+// assemble lays out the open file: its chunks, their filters, their indexes and the footer.
+func (o *output) assemble(rows int64) (*pieces, error) {
+	metadata := &fileMetadata{
+		Version: 1, Schema: o.schema.elements, NumRows: rows, KeyValues: o.schema.metadata, CreatedBy: createdBy,
+		ColumnOrders: slices.Repeat([]footer.ColumnOrder{{Value: &footer.TypeDefinedOrder{}}}, len(o.schema.leaves)),
+	}
+	file := &pieces{}
+	file.addBytes([]byte(magic))
+	for _, group := range o.groups {
+		metadata.RowGroups = append(metadata.RowGroups, o.addGroup(file, group))
+	}
+	for _, add := range []func(*pieces, storedGroup, *column.Chunk, *footer.ColumnChunk) error{addFilter, addColumnIndex, addOffsetIndex} {
+		for g, group := range o.groups {
+			for c, chunk := range group.chunks {
+				if err := add(file, group, chunk, &metadata.RowGroups[g].Columns[c]); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	encoded, err := column.Marshal(metadata)
+	file.addBytes(append(binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))), magic...))
+	return file, err
+}
+
+func (o *output) addGroup(file *pieces, group storedGroup) footer.RowGroup {
+	described := footer.RowGroup{NumRows: group.rows, FileOffset: file.size}
+	for _, leaf := range o.keys {
+		described.SortingColumns = append(described.SortingColumns, footer.SortingColumn{ColumnIdx: int32(leaf.index)})
+	}
+	for i, chunk := range group.chunks {
+		metadata := chunk.Metadata
+		for n := o.schema.leaves[i]; n.parent != nil; n = n.parent {
+			metadata.PathInSchema = slices.Insert(metadata.PathInSchema, 0, n.Name)
+		}
+		if metadata.DataPageOffset > 0 {
+			metadata.DictionaryPageOffset = file.size
+		}
+		metadata.DataPageOffset += file.size
+		for page := range chunk.Offsets.PageLocations {
+			chunk.Offsets.PageLocations[page].Offset += file.size
+		}
+		for _, page := range chunk.Pages {
+			file.add(group.pages, page)
+		}
+		described.Columns = append(described.Columns, footer.ColumnChunk{MetaData: metadata})
+		described.TotalByteSize += metadata.TotalUncompressedSize
+		described.TotalCompressedSize += metadata.TotalCompressedSize
+	}
+	return described
+}
+
+func addFilter(file *pieces, group storedGroup, chunk *column.Chunk, described *footer.ColumnChunk) error {
+	if chunk.Filter.Length > 0 {
+		described.MetaData.BloomFilterOffset, described.MetaData.BloomFilterLength = file.size, int32(chunk.Filter.Length)
+		file.add(group.pages, chunk.Filter)
+	}
+	return nil
+}
+
+func addColumnIndex(file *pieces, _ storedGroup, chunk *column.Chunk, described *footer.ColumnChunk) error {
+	if chunk.Bounds == nil {
+		return nil
+	}
+	encoded, err := column.Marshal(chunk.Bounds)
+	described.ColumnIndexOffset, described.ColumnIndexLength = file.size, int32(len(encoded))
+	file.addBytes(encoded)
+	return err
+}
+
+func addOffsetIndex(file *pieces, _ storedGroup, chunk *column.Chunk, described *footer.ColumnChunk) error {
+	encoded, err := column.Marshal(&chunk.Offsets)
+	described.OffsetIndexOffset, described.OffsetIndexLength = file.size, int32(len(encoded))
+	file.addBytes(encoded)
+	return err
+}
+
+// pieces is a file made of parts of others. Pages are written column by column, and so not in a file's order; this
+// saves copying them into it.
+type pieces struct {
+	list []piece
+	size int64
+}
+
+type piece struct {
+	// The piece is at offset in the file, and at from in source.
+	offset int64
+	source io.ReaderAt
+	from   column.Extent
+}
+
+func (f *pieces) add(source io.ReaderAt, from column.Extent) {
+	f.list, f.size = append(f.list, piece{f.size, source, from}), f.size+from.Length
+}
+
+func (f *pieces) addBytes(data []byte) {
+	f.add(bytes.NewReader(data), column.Extent{Length: int64(len(data))})
+}
+
+// ReadAt is called through an io.SectionReader, which keeps it within the file.
+func (f *pieces) ReadAt(p []byte, offset int64) (n int, _ error) {
+	first := sort.Search(len(f.list), func(i int) bool { return f.list[i].offset > offset }) - 1
+	for i := first; n < len(p); i++ {
+		part := f.list[i]
+		skip := offset + int64(n) - part.offset
+		size := int(min(int64(len(p)-n), part.from.Length-skip))
+		if err := column.ReadAt(part.source, p[n:n+size], part.from.Offset+skip); err != nil {
+			return n, err
+		}
+		n += size
+	}
+	return n, nil
+}

@@ -1,0 +1,388 @@
+package parquet
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+)
+
+const (
+	// A batch is sorted and moved as a whole, so it should fit the processor's caches. Its rows are numbered in 16 bits.
+	batchRows  = 1 << 15
+	batchBytes = 4 << 20
+	// A row group ends at this many rows, if its bytes do not end it before.
+	groupRows = 1 << 20
+	// A window ends with the row group that takes it to either of these.
+	windowRows  = 1 << 20
+	windowBytes = 512 << 20
+)
+
+// A pass merges runs, and checks each file's order and takes its digest on the way. With no output it only checks.
+//
+// It works a window of rows at a time. First it reads only the sort columns, and finds the window's order in batches.
+// Then it moves each other column through that order. So it holds one page and dictionary for each run, and not
+// one for each column of each run, and its loops are over values of one type.
+type pass struct {
+	ctx context.Context
+	// progress may be nil.
+	progress func()
+	schema   *schema
+	runs     [][]*input
+	// out may be nil.
+	out  *output
+	cuts format.Cuts
+	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
+	keepReaders bool
+
+	// columns has all the leaves, and keys the sort columns, each once.
+	columns, keys []*passColumn
+	buffers       []*keyBuffer
+	bufferRows    int
+	sorter        sorter
+	// readers, one for each run, and writer serve the columns that are not keys, in turn.
+	readers []column.Reader
+	writer  column.Writer
+	lastKey []byte
+
+	// orders has, for each row of the window, its place among its batch's rows as they are read, run by run.
+	// sums has what the columns so far have added to the row's hash.
+	orders []uint16
+	sums   []uint64
+
+	// These are reused for each batch.
+	unsorted, sorted column.Vector
+	hashes           []uint64
+	starts, items    []uint32
+}
+
+type passColumn struct {
+	hasher
+	plan    column.Plan
+	cursors []cursor
+	writer  *column.Writer
+}
+
+// A batch is rows that follow each other in the output, and come from one stretch of each of some files.
+type batch struct {
+	takes []take
+	// Its rows are from start up to end in the window.
+	start, end int
+}
+
+type take struct {
+	run  int
+	in   *input
+	rows int
+}
+
+// rowGroup is one of the output's.
+type rowGroup struct {
+	batches []batch
+	rows    int64
+	// estimate is what its rows took in the inputs.
+	estimate       float64
+	minKey, maxKey []byte
+	// A file must begin with it if afterCut, and may not if splitsKey, since the row before has its first key.
+	afterCut, splitsKey bool
+	digest              uint64
+	chunks              []*column.Chunk
+}
+
+// newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
+func newPass(ctx context.Context, s *schema, sortBy []string, runs [][]*input) (*pass, error) {
+	keys, err := s.sortColumns(sortBy)
+	if err != nil {
+		return nil, err
+	}
+	p := &pass{ctx: ctx, schema: s, runs: runs, readers: make([]column.Reader, len(runs))}
+	for _, leaf := range s.leaves {
+		c := &passColumn{hasher: newHasher(leaf), plan: column.Plan{Leaf: &leaf.stored, Categories: leaf.categories}, writer: &p.writer}
+		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
+		p.columns = append(p.columns, c)
+	}
+	for _, leaf := range keys {
+		if c := p.columns[leaf.index]; !slices.Contains(p.keys, c) {
+			c.writer, p.keys = new(column.Writer), append(p.keys, c)
+		}
+	}
+	for _, run := range runs {
+		p.buffers = append(p.buffers, newKeyBuffer(run, keys))
+	}
+	p.sorter.buffers = p.buffers
+	return p, nil
+}
+
+func (p *pass) run() error {
+	p.chooseSizes()
+	for {
+		groups, err := p.orderWindow()
+		if err != nil || len(groups) == 0 {
+			return err
+		}
+		for _, c := range p.columns {
+			if slices.Contains(p.keys, c) {
+				continue
+			}
+			if err := p.moveColumn(c, groups); err != nil {
+				return err
+			}
+		}
+		for _, group := range groups {
+			p.sumDigests(group)
+		}
+		if p.out != nil {
+			if err := p.out.addWindow(groups); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (p *pass) chooseSizes() {
+	rows, total := int64(batchRows), int64(0)
+	for _, in := range slices.Concat(p.runs...) {
+		rows, total = min(rows, batchBytes/in.bytesPerRow()), total+in.rows
+		if p.out != nil {
+			rows = min(rows, p.out.groupBytes/2/max(in.size/in.rows, 1))
+		}
+	}
+	p.bufferRows = max(int(rows)/len(p.runs), 1)
+	expected := min(total, windowRows+batchRows)
+	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
+}
+
+// orderWindow finds the order of the next rows, and moves their sort columns. It returns no groups at the end.
+func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
+	p.orders, p.sums = p.orders[:0], p.sums[:0]
+	for estimate := 0.0; len(p.orders) < windowRows-batchRows && estimate < windowBytes; {
+		group, err := p.orderGroup()
+		if err != nil || group == nil {
+			return groups, err
+		}
+		groups, estimate = append(groups, group), estimate+group.estimate
+	}
+	return groups, nil
+}
+
+// orderGroup returns nil at the end.
+func (p *pass) orderGroup() (*rowGroup, error) {
+	var group *rowGroup
+	for {
+		rows, err := p.chooseRows()
+		if err != nil {
+			return nil, err
+		}
+		if rows == 0 {
+			break
+		}
+		first, last := endsOfBatch(p.buffers)
+		splitsKey := p.lastKey != nil && bytes.Equal(first, p.lastKey)
+		if group != nil && p.groupEndsBefore(group, first, rows, splitsKey) {
+			break
+		}
+		if group == nil {
+			group = p.startGroup(first, splitsKey)
+		}
+		if len(p.cuts) > 0 && bytes.Compare(last, p.cuts[0]) >= 0 {
+			cutBatch(p.buffers, p.cuts[0])
+			_, last = endsOfBatch(p.buffers)
+		}
+		if err := p.takeBatch(group); err != nil {
+			return nil, err
+		}
+		group.maxKey, p.lastKey = last, last
+	}
+	for i := 0; group != nil && i < len(p.keys); i++ {
+		if err := p.finishChunk(p.keys[i], group); err != nil {
+			return nil, err
+		}
+	}
+	return group, nil
+}
+
+func (p *pass) chooseRows() (int, error) {
+	for _, b := range p.buffers {
+		if err := b.fill(p.bufferRows); err != nil {
+			return 0, err
+		}
+	}
+	return chooseBatch(p.buffers), nil
+}
+
+func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
+	switch {
+	case group.rows+int64(rows) > groupRows, len(p.cuts) > 0 && bytes.Compare(key, p.cuts[0]) >= 0:
+		return true
+	case p.out == nil:
+		return false
+	case splitsKey:
+		// A file can end only between two keys, so it is worth waiting a while for the next.
+		return p.out.isFull(group.estimate / 2)
+	default:
+		return p.out.isFull(group.estimate) || group.splitsKey
+	}
+}
+
+func (p *pass) startGroup(key []byte, splitsKey bool) *rowGroup {
+	group := &rowGroup{minKey: key, splitsKey: splitsKey, chunks: make([]*column.Chunk, len(p.columns))}
+	group.afterCut = p.cuts.Pass(key)
+	for _, c := range p.keys {
+		p.startChunk(c)
+	}
+	return group
+}
+
+func (p *pass) startChunk(c *passColumn) {
+	if p.out != nil {
+		c.writer.Start(&c.plan, p.out.pages)
+	}
+}
+
+func (p *pass) finishChunk(c *passColumn, group *rowGroup) (err error) {
+	if p.out != nil {
+		group.chunks[c.leaf.index], err = c.writer.Finish()
+	}
+	return err
+}
+
+// takeBatch sorts the chosen rows, adds them to the group, and moves their sort columns.
+func (p *pass) takeBatch(group *rowGroup) error {
+	next := batch{start: len(p.orders), end: len(p.orders)}
+	for run, b := range p.buffers {
+		if b.count > 0 {
+			next.takes, next.end = append(next.takes, take{run, b.in, b.count}), next.end+b.count
+			group.estimate += float64(b.count) * float64(b.in.size) / float64(b.in.rows)
+		}
+	}
+	rows := next.end - next.start
+	p.sorter.sortBatch(column.Extend(&p.orders, rows))
+	clear(column.Extend(&p.sums, rows))
+	group.batches, group.rows = append(group.batches, next), group.rows+int64(rows)
+	for _, c := range p.keys {
+		key := slices.IndexFunc(p.buffers[0].columns, func(k keyColumn) bool { return k.cursor.leaf == c.leaf })
+		p.unsorted.Reset()
+		for _, t := range next.takes {
+			b := p.buffers[t.run]
+			p.unsorted.Append(b.columns[key].values.Slice(b.next, b.next+b.count))
+		}
+		if err := p.moveBatch(c, &next); err != nil {
+			return err
+		}
+	}
+	for _, b := range p.buffers {
+		b.next += b.count
+	}
+	return nil
+}
+
+// moveColumn moves a column that is not a key through the window's order.
+func (p *pass) moveColumn(c *passColumn, groups []*rowGroup) error {
+	for run := range c.cursors {
+		switch cursor := &c.cursors[run]; {
+		case !p.keepReaders:
+			cursor.reader = &p.readers[run]
+			defer cursor.park()
+		case cursor.reader == nil:
+			cursor.reader = new(column.Reader)
+		}
+	}
+	for _, group := range groups {
+		p.startChunk(c)
+		for i := range group.batches {
+			if err := p.readBatch(c, &group.batches[i]); err != nil {
+				return err
+			}
+			if err := p.moveBatch(c, &group.batches[i]); err != nil {
+				return err
+			}
+		}
+		if err := p.finishChunk(c, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) readBatch(c *passColumn, b *batch) error {
+	p.unsorted.Reset()
+	for _, t := range b.takes {
+		cursor := &c.cursors[t.run]
+		cursor.reader.Recycle()
+		if err := cursor.read(t.in, &p.unsorted, t.rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveBatch puts p.unsorted in order, and hashes and writes it. Hashing comes after the move, so that the inputs'
+// digests check the move too.
+func (p *pass) moveBatch(c *passColumn, b *batch) error {
+	if p.progress != nil {
+		p.progress()
+	}
+	order, v := p.orders[b.start:b.end], &p.sorted
+	switch {
+	case len(b.takes) == 1:
+		v = &p.unsorted
+	case c.leaf.maxRepetition == 0:
+		column.Gather(v, &p.unsorted, &c.leaf.stored, order)
+	default:
+		column.Gather(v, &p.unsorted, &c.leaf.stored, p.orderOfItems(order))
+	}
+	c.add(p.sums[b.start:b.end], v, &p.hashes)
+	if err := p.ctx.Err(); err != nil || p.out == nil {
+		return err
+	}
+	return c.writer.Write(v)
+}
+
+// orderOfItems turns an order of rows into one of the items of p.unsorted.
+func (p *pass) orderOfItems(order []uint16) []uint32 {
+	repetitions := p.unsorted.Repetitions
+	starts, row := column.Resize(&p.starts, len(order)+1), 0
+	for i, repetition := range repetitions {
+		starts[row] = uint32(i) // It stays if this item begins a row.
+		row += column.One(repetition == 0)
+	}
+	starts[row] = uint32(len(repetitions))
+	// Rows' lengths cannot be predicted. So each row's first item gets the distance that the row moves, less that of
+	// the row before, and a running sum then gives every item's place with no branch.
+	items := column.Resize(&p.items, len(repetitions))
+	clear(items)
+	var at, distance uint32
+	for _, row := range order {
+		start, end := starts[row], starts[int(row)+1]
+		items[at], distance = start-at-distance, start-at
+		at += end - start
+	}
+	distance = 0
+	for i, step := range items {
+		distance += step
+		items[i] = uint32(i) + distance
+	}
+	return items
+}
+
+// sumDigests adds each row's hash to its group's digest, and to that of the file that it came from.
+func (p *pass) sumDigests(group *rowGroup) {
+	for _, b := range group.batches {
+		hashes, sums := column.Resize(&p.hashes, b.end-b.start), p.sums[b.start:b.end]
+		// If the order named a row twice, another keeps this 0 and its file's digest differs.
+		clear(hashes)
+		for i, place := range p.orders[b.start:b.end] {
+			hashes[place] = mix(sums[i])
+		}
+		for _, t := range b.takes {
+			var digest uint64
+			for _, hash := range hashes[:t.rows] {
+				digest += hash
+			}
+			*t.in.found.ColumnDigest += digest
+			group.digest, hashes = group.digest+digest, hashes[t.rows:]
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package parquet
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// NewRangeReader implements [format.Seeker]. It finds its start from the bounds of the first sort column, and reads
+// until it passes the range's end.
+func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRange) (format.Reader, error) {
+	in, err := openInput(file, size, nil)
+	if err != nil {
+		return nil, err
+	}
+	r, err := c.newRowReader(in)
+	if err != nil {
+		return nil, err
+	}
+	r.maxKey = keys.Max
+	group, row, err := in.findStart(r.keys[0].leaf, keys)
+	if err != nil {
+		return nil, err
+	}
+	r.group = group
+	if group == len(in.groups) {
+		return r, nil
+	}
+	r.left = in.groups[group].NumRows - row
+	for i := range r.leaves {
+		if err := r.leaves[i].cursor.seek(in, group, row); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// findStart returns a row before which none is in the range. The group is len(in.groups) if no row is.
+func (in *input) findStart(leaf *node, keys format.KeyRange) (group int, row int64, _ error) {
+	// Bounds leave out NaNs and nulls, which sort last. If the range may have those, the last unit that seems to be
+	// below it is read all the same.
+	wantsUnbounded := keys.Max == nil || bytes.Compare(keys.Max, []byte{keyPresent, 0xff, 0xff}) >= 0
+	start := func(maximums [][]byte) int {
+		for i, most := range slices.Backward(maximums) {
+			if leaf.isBelow(most, keys.Min) {
+				return i + column.One(!wantsUnbounded)
+			}
+		}
+		return 0
+	}
+	var maximums [][]byte
+	for g := range in.groups {
+		maximums = append(maximums, in.chunk(g, leaf).Statistics.MaxValue)
+	}
+	group = start(maximums)
+	if group == len(in.groups) {
+		return group, 0, nil
+	}
+	var bounds footer.ColumnIndex
+	chunk := &in.groups[group].Columns[leaf.index]
+	if err := in.readIndex(chunk.ColumnIndexOffset, chunk.ColumnIndexLength, &bounds); err != nil {
+		return 0, 0, err
+	}
+	pages, err := in.readPageLocations(group, leaf)
+	if err != nil || len(pages) == 0 || len(pages) != len(bounds.MaxValues) || len(pages) != len(bounds.NullPages) {
+		return group, 0, err
+	}
+	for i, onlyNulls := range bounds.NullPages {
+		if onlyNulls {
+			bounds.MaxValues[i] = nil
+		}
+	}
+	return group, pages[min(start(bounds.MaxValues), len(pages)-1)].FirstRowIndex, nil
+}
+
+// isBelow reports whether every key that starts with a value up to bound is below key. An empty bound may be missing.
+func (n *node) isBelow(bound, key []byte) bool {
+	value, ok := n.stored.ParseValue(bound)
+	if !ok || len(bound) == 0 {
+		return false
+	}
+	value.Definitions = []byte{n.maxDefinition}
+	prefix := appendKey(nil, n, &value, 0)
+	return bytes.Compare(prefix, key) < 0 && !bytes.HasPrefix(key, prefix)
+}
+
+// readIndex leaves index empty if the file has none.
+func (in *input) readIndex(offset int64, length int32, index any) error {
+	if offset == 0 || length == 0 {
+		return nil
+	}
+	if offset < 0 || length < 0 || int64(length) > in.size-offset {
+		return errors.New("a page index lies outside it")
+	}
+	encoded := make([]byte, length)
+	if err := column.ReadAt(in.data, encoded, offset); err != nil {
+		return err
+	}
+	_, err := column.Unmarshal(encoded, index)
+	return err
+}
+
+func (in *input) readPageLocations(group int, leaf *node) ([]footer.PageLocation, error) {
+	var index footer.OffsetIndex
+	chunk := &in.groups[group].Columns[leaf.index]
+	if err := in.readIndex(chunk.OffsetIndexOffset, chunk.OffsetIndexLength, &index); err != nil {
+		return nil, err
+	}
+	for _, page := range index.PageLocations {
+		if page.FirstRowIndex < 0 || page.FirstRowIndex > in.groups[group].NumRows {
+			return nil, errors.New("a page index names a row that its row group lacks")
+		}
+	}
+	return index.PageLocations, nil
+}
+
+// seek moves to a row of a group. Without an index of its pages, that takes reading the rows before.
+func (c *cursor) seek(in *input, group int, row int64) error {
+	c.start(in, group)
+	source := c.adapter.source
+	if source == nil || row == 0 {
+		return nil
+	}
+	pages, err := in.readPageLocations(group, source)
+	if err != nil {
+		return err
+	}
+	skip := row
+	for _, page := range pages {
+		if page.FirstRowIndex <= row {
+			c.position, skip = column.Position{Page: page.Offset}, row-page.FirstRowIndex
+		}
+	}
+	c.left -= row - skip
+	var skipped column.Vector
+	for ; skip > 0 && err == nil; skip -= rowBatchRows {
+		skipped.Reset()
+		c.reader.Recycle()
+		err = c.read(in, &skipped, int(min(skip, rowBatchRows)))
+	}
+	return err
+}
+
+// readEnds returns a file's rows, and its first and last keys.
+func (c *codec) readEnds(in *input) (_ *tampv1.File, err error) {
+	defer survive(&err)
+	keys, err := in.sortColumns(c.options.SortBy)
+	if err != nil {
+		return nil, err
+	}
+	found, last := &tampv1.File{Rows: uint64(in.rows)}, len(in.groups)-1
+	for _, leaf := range keys {
+		var ends column.Vector
+		first, final := cursor{leaf: leaf, reader: new(column.Reader)}, cursor{leaf: leaf, reader: new(column.Reader)}
+		if err := first.read(in, &ends, 1); err != nil {
+			return nil, err
+		}
+		if err := final.seek(in, last, in.groups[last].NumRows-1); err != nil {
+			return nil, err
+		}
+		if err := final.read(in, &ends, 1); err != nil {
+			return nil, err
+		}
+		found.MinKey, found.MaxKey = appendKey(found.MinKey, leaf, &ends, 0), appendKey(found.MaxKey, leaf, &ends, 1)
+	}
+	return found, nil
+}

@@ -1,0 +1,356 @@
+"""Checks that pyarrow, pandas, polars and DuckDB each read from a merge's output what they read from its inputs.
+
+"write FOLDER SEED COUNT" makes a folder of inputs for each named case, and for COUNT generated schemas. Every row has
+its own value of the sort column "k". A file named "refused" holds words that the refusal of the last input must have.
+"check FOLDER" compares the outputs with the inputs that were taken.
+"""
+
+import datetime as dt
+import json
+import random
+import struct
+import sys
+import uuid
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pandas as pd  # type: ignore[import-untyped,unused-ignore]
+import polars as pl
+import pyarrow as pa  # type: ignore[import-untyped,unused-ignore]
+import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
+
+Writer = Callable[[Path], object]
+Rows = dict[int, dict[str, Any]]
+rng = random.Random()
+
+
+@dataclass
+class Family:
+    """Arrow types that may share a column. Each file draws one, with a maker of its values."""
+
+    draw: Callable[[], tuple[Any, Callable[[], Any]]]
+
+
+def leaf(make: Callable[[], Any], *kinds: Any) -> Family:
+    return Family(lambda: (rng.choice(kinds), make) if rng.random() < 0.9 else (pa.null(), lambda: None))
+
+
+def words() -> tuple[Any, Callable[[], Any]]:
+    # One file's words fit an index of 8 bits, and those of three do not.
+    own = rng.randrange(10**6)
+    kinds = [pa.string(), pa.large_string(), pa.dictionary(pa.int32(), pa.string())]
+    return rng.choice(kinds + [pa.dictionary(pa.int8(), pa.string())] * 4), lambda: f"é{own}-{rng.randrange(120)}"
+
+
+LEAVES = [
+    Family(words),
+    Family(words),
+    leaf(lambda: rng.random() < 0.5, pa.bool_()),
+    leaf(lambda: rng.randrange(-128, 128), pa.int8()),
+    leaf(lambda: rng.getrandbits(32), pa.uint32()),
+    leaf(lambda: rng.getrandbits(50) - 2**49, pa.int64()),
+    leaf(lambda: rng.choice([0.0, -0.0, float("inf"), rng.random()]), pa.float32()),
+    leaf(lambda: rng.choice([float("nan"), rng.random()]), pa.float64()),
+    leaf(lambda: rng.randbytes(rng.randrange(3)), pa.binary(), pa.large_binary()),
+    leaf(lambda: rng.randbytes(3), pa.binary(3)),
+    leaf(lambda: Decimal(rng.randrange(-(10**8), 10**8)).scaleb(-2), pa.decimal128(9, 2)),
+    leaf(lambda: Decimal(rng.randrange(-(10**25), 10**25)), pa.decimal128(30, 0)),
+    leaf(lambda: dt.date(1000, 1, 1) + dt.timedelta(rng.randrange(400_000)), pa.date32()),
+    leaf(lambda: rng.getrandbits(34), pa.timestamp("s"), pa.timestamp("ms")),
+    leaf(lambda: rng.getrandbits(50), pa.timestamp("us", "Asia/Tokyo")),
+    leaf(lambda: rng.getrandbits(30), pa.duration("ms")),
+    leaf(lambda: rng.randrange(86400 * 10**6), pa.time64("us")),
+]
+
+
+def maybe(make: Callable[[], Any]) -> Any:
+    return None if rng.random() < 0.15 else make()
+
+
+def list_of(item: Family) -> Family:
+    def draw() -> tuple[Any, Callable[[], Any]]:
+        kind, make = item.draw()
+        if kind != pa.null() and rng.random() < 0.3:
+            return pa.list_(pa.field("item", kind, nullable=False)), lambda: [make() for _ in range(rng.randrange(4))]
+        return rng.choice([pa.list_, pa.large_list])(kind), lambda: [maybe(make) for _ in range(rng.randrange(4))]
+
+    return Family(draw)
+
+
+def map_of(item: Family) -> Family:
+    def draw() -> tuple[Any, Callable[[], Any]]:
+        kind, make = item.draw()
+        return pa.map_(pa.string(), kind), lambda: [(key, maybe(make)) for key in "xyz"[: rng.randrange(4)]]
+
+    return Family(draw)
+
+
+def struct_of(*members: Family) -> Family:
+    def draw() -> tuple[Any, Callable[[], Any]]:
+        # Each file has some of the fields, in an order of its own.
+        chosen = rng.sample(list(enumerate(members)), rng.randint(1, len(members)))
+        drawn = {f"f{i}": member.draw() for i, member in chosen}
+        kind = pa.struct([(name, kind) for name, (kind, _) in drawn.items()])
+        return kind, lambda: {name: maybe(make) for name, (_, make) in drawn.items()}
+
+    return Family(draw)
+
+
+def family(depth: int) -> Family:
+    if depth == 0 or rng.random() < 0.5:
+        return rng.choice(LEAVES)
+    if rng.random() < 0.4:
+        return struct_of(*(family(depth - 1) for _ in range(rng.randint(1, 3))))
+    return rng.choice([list_of, list_of, map_of])(family(depth - 1))
+
+
+def arrow(table: Any, **options: Any) -> Writer:
+    return lambda path: pq.write_table(table, path, **options)
+
+
+def by_duckdb(table: Any) -> Writer:
+    version = rng.choice(["v1", "v2"])
+
+    def write(path: Path) -> None:
+        source = path.with_name("source.parquet")
+        pq.write_table(table, source)
+        duckdb.sql(f"copy (from '{source}') to '{path}' (parquet_version {version})")
+
+    return write
+
+
+def generated() -> list[Writer]:
+    families = {f"c{i}": family(3) for i in range(rng.randint(1, 5))}
+    usual = rng.choice(["pyarrow", "pyarrow", "pandas", "polars", "duckdb"])
+    writers = []
+    for file in range(3):
+        n = rng.choice([1, 150, 150])
+        columns = {"k": pa.array(sorted(3 * k + file for k in rng.sample(range(200), n)))}
+        for name in rng.sample(sorted(families), len(families)):
+            if rng.random() < 0.85:
+                kind, make = families[name].draw()
+                # The rows that are cut off leave unused categories behind.
+                columns[name] = pa.array([maybe(make) for _ in range(150)], kind)[:n]
+        table = pa.table(columns, metadata={"file": str(file), "owner": "test"})
+        if rng.random() < 0.3:
+            table = table.set_column(0, pa.field("k", pa.int64(), nullable=False), table["k"])
+        match usual if rng.random() < 0.8 else "pyarrow":
+            case "pandas":
+                # pandas describes the flat columns, and all keep the types that were drawn.
+                flat = table.select([field.name for field in table.schema if not field.type.num_fields])
+                writers.append(arrow(table.replace_schema_metadata(pa.table(flat.to_pandas()).schema.metadata)))
+            case "polars":
+                writers.append(pl.DataFrame(table).write_parquet)
+            case "duckdb":
+                writers.append(by_duckdb(table))
+            case _:
+                options: dict[str, Any] = {
+                    "data_page_version": rng.choice(["1.0", "2.0"]),
+                    "data_page_size": rng.choice([100, 10**6]),
+                }
+                options |= {"store_decimal_as_integer": rng.choice([True, False])}
+                writers.append(arrow(table, write_batch_size=16, use_dictionary=rng.random() < 0.7, **options))
+    return writers
+
+
+def frame(k: Sequence[int], **columns: Any) -> Writer:
+    writer: Writer = pd.DataFrame({"k": k, **columns}).to_parquet
+    return writer
+
+
+def enum(k: list[int], values: list[str], categories: list[str]) -> Writer:
+    writer: Writer = pl.DataFrame({"k": k, "v": pl.Series(values, dtype=pl.Enum(categories))}).write_parquet
+    return writer
+
+
+def levels(k: list[int], values: list[str], order: str = "low mid high") -> Writer:
+    return frame(k, v=pd.Categorical(values, order.split(), ordered=True))
+
+
+def period(k: int, unit: str) -> Writer:
+    return frame([k], v=pd.period_range("2024-03-05", periods=1, freq=unit))
+
+
+def tensor(k: int, *shape: int) -> Writer:
+    kind = pa.fixed_shape_tensor(pa.int32(), shape)
+    return arrow(pa.table({"k": [k], "v": kind.wrap_array(pa.array([range(6)], kind.storage_type))}))
+
+
+def with_ids(k: int, name: str, field_id: int) -> Writer:
+    fields = [pa.field(n, pa.int64(), metadata={"PARQUET:field_id": str(i)}) for n, i in (("k", 0), (name, field_id))]
+    return arrow(pa.table([[k], [k]], schema=pa.schema(fields)))
+
+
+def point(k: int, **more: Any) -> Writer:
+    column = {"encoding": "WKB", "geometry_types": ["Point"], "bbox": [k] * 4, **more}
+    geo = {"version": "1.1.0", "primary_column": "g", "columns": {"g": column}}
+    return arrow(pa.table({"k": [k], "g": [struct.pack("<BIdd", 1, 1, k, k)]}, metadata={"geo": json.dumps(geo)}))
+
+
+SPARK = "org.apache.spark."
+
+
+def spark(k: int, name: str, value: Any, version: str = "3.5.0", legacy: bool = False) -> Writer:
+    table = pa.table({"k": [k], name: [value]})
+    types = {"k": "long", name: "date" if isinstance(value, dt.date) else "long"}
+    fields = [{"name": n, "type": t, "nullable": True, "metadata": {}} for n, t in types.items()]
+    metadata = {"version": version, "sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": fields})}
+    metadata |= {"legacyDateTime": "", "timeZone": "UTC"} if legacy else {}
+
+    def write(path: Path) -> None:
+        with pq.ParquetWriter(path, table.schema, store_schema=False) as writer:
+            writer.write_table(table)
+            writer.add_key_value_metadata({SPARK + key: text for key, text in metadata.items()})
+
+    return write
+
+
+def named_cases() -> dict[str, tuple[str, list[Writer]]]:
+    """Gives the words of each case's refusal, if it has one, and its inputs."""
+    old, hosts = dt.date(1000, 1, 1), [[f"web{i}-{j}" for j in range(100)] for i in range(3)]
+    ids = pa.array([uuid.UUID(int=5).bytes], pa.uuid())
+    pairs = pa.array([[1, 2]], pa.list_(pa.int64(), 2))
+    return {
+        "categories": ("", [frame(range(i, 300, 3), v=pd.Categorical(hosts[i])) for i in range(3)]),
+        "ordered": ("", [frame([0]), levels([1, 2], ["high", "low"]), levels([3, 4], ["mid", "low"])]),
+        "other-orders": ("ordered 3;low", [levels([1], ["low"]), levels([2], ["low"], "high mid low")]),
+        "enums": ("", [enum([1, 2], ["c", "a"], list("zacb")), enum([3, 4], ["b", "a"], list("zacb")), frame([5])]),
+        "other-enums": ("enum", [enum([1, 2], ["old", "ok"], ["ok", "old"]), enum([3], ["new"], ["ok", "new"])]),
+        "tensor-in-one-file": ("cannot be null", [tensor(1, 2, 3), frame([2])]),
+        "periods": ("", [period(1, "D"), period(2, "D"), frame([3])]),
+        "other-periods": ("pandas.period", [period(1, "D"), period(2, "M")]),
+        "period-and-integer": ("no mark", [period(1, "D"), frame([2], v=[5])]),
+        "tensors": ("", [tensor(1, 2, 3), tensor(2, 2, 3)]),
+        "other-tensors": ("shape", [tensor(1, 2, 3), tensor(2, 3, 2)]),
+        "pairs-in-one-file": ("", [arrow(pa.table({"k": [1], "v": pairs})), arrow(pa.table({"k": [2]}))]),
+        "uuids": ("", [arrow(pa.table({"k": [1], "v": ids})), by_duckdb(pa.table({"k": [2], "v": ids}))]),
+        "large-integers": ("", [frame([1], a=[2**60 + 1]), frame([2], b=pd.array([2**60 + 1], "Int64")), frame([3])]),
+        "index": ("", [pd.DataFrame({"k": [i]}, pd.Index([f"r{i}"], name="i")).to_parquet for i in range(2)]),
+        "range-index": ("index=True", [frame([0]), pd.DataFrame({"k": [1]}, pd.RangeIndex(7, 8, name="i")).to_parquet]),
+        "case": ("only in case", [frame([1], host=["a"]), frame([2], Host=["b"])]),
+        "field-ids": ("", [with_ids(1, "a", 2), with_ids(2, "b", 3), frame([3], a=[1])]),
+        "renamed": ("cannot be renamed", [with_ids(1, "host", 2), with_ids(2, "machine", 2)]),
+        "added-again": ("field id 3", [with_ids(1, "note", 2), with_ids(2, "note", 3)]),
+        "boxes": ("", [point(0), point(50)]),
+        "other-systems": ("EPSG:3857", [point(0), point(50, crs={"id": {"authority": "EPSG", "code": 3857}})]),
+        "spark-columns": ("", [spark(1, "a", 1, legacy=True), spark(2, "d", old), spark(3, "b", 2, "2.4.8")]),
+        "spark-julian": ("", [spark(1, "d", old, "2.4.8"), spark(2, "d", old, legacy=True), spark(3, "a", 1)]),
+        "spark-calendars": ("julian", [spark(1, "d", old), spark(2, "d", old, legacy=True)]),
+    }
+
+
+def write(root: Path, seed: int, count: int) -> None:
+    cases = named_cases()
+    for i in range(seed, seed + count):
+        rng.seed(i)
+        cases[f"generated-{i}"] = "", generated()
+    for name, (refusal, writers) in cases.items():
+        (root / name).mkdir()
+        if refusal:
+            (root / name / "refused").write_text(refusal)
+        for i, writer in enumerate(writers):
+            writer(root / name / f"in{i}.parquet")
+
+
+def plain(value: Any) -> Any:
+    """Makes values comparable. A null is left out of its struct, as it is if a file lacks the field."""
+    if hasattr(value, "tolist"):
+        value = value.tolist()
+    if isinstance(value, dict):
+        return {key: item for key in value if (item := plain(value[key])) is not None}
+    if isinstance(value, list | tuple):
+        return [plain(item) for item in value]
+    return repr(value) if isinstance(value, float) else value
+
+
+def without_floats(value: Any) -> Any:
+    """pandas shows a null as NaN, and the integers beside one as floats."""
+    if hasattr(value, "tolist") and not isinstance(value, pd.Timestamp | pd.Timedelta):
+        value = list(value) if getattr(value, "ndim", 0) else value.tolist()
+    if isinstance(value, dict):
+        return {key: without_floats(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [without_floats(item) for item in value]
+    if pd.isna(value):
+        return None
+    return int(value) if isinstance(value, float) and value.is_integer() else value
+
+
+def read_pandas(path: Path) -> list[dict[str, Any]]:
+    read = pd.read_parquet(path)
+    rows = read.reset_index(drop=read.index.name is None).astype(object).to_dict("records")
+    # The order of ordered categories decides how their values compare.
+    orders = {f"order of {n}": list(t.categories) for n, t in read.dtypes.items() if getattr(t, "ordered", False)}
+    return [without_floats(row) | {n: o for n, o in orders.items() if pd.notna(row[n[9:]])} for row in rows]
+
+
+def read_duckdb(path: Path) -> list[dict[str, Any]]:
+    rows: list[dict[str, Any]] = pa.table(duckdb.read_parquet(str(path)).arrow()).to_pylist()
+    return rows
+
+
+def read_as_spark(path: Path) -> list[dict[str, Any]]:
+    """Follows Spark's rules: its own schema hides other columns, and its keys choose the calendar."""
+    metadata = {key.decode(): text.decode() for key, text in (pq.read_metadata(path).metadata or {}).items()}
+    version = metadata.get(SPARK + "version")
+    julian = version is not None and (version < "3.0.0" or SPARK + "legacyDateTime" in metadata)
+    schema = json.loads(metadata.get(SPARK + "sql.parquet.row.metadata", "null"))
+    rows = pq.read_table(path, columns=schema and [field["name"] for field in schema["fields"]]).to_pylist()
+    return [{n: (v, julian) if isinstance(v, dt.date) else v for n, v in row.items()} for row in rows]
+
+
+READERS: dict[str, Callable[[Path], list[dict[str, Any]]]] = {
+    "pyarrow": lambda path: pq.read_table(path).to_pylist(),
+    "pandas": read_pandas,
+    "polars": lambda path: pl.read_parquet(path).to_dicts(),
+    "duckdb": read_duckdb,
+    "spark": read_as_spark,
+}
+
+
+def rows_of(reader: str, paths: list[Path]) -> Rows:
+    return {row["k"]: plain(row) for path in paths for row in READERS[reader](path)}
+
+
+def field_ids(paths: list[Path]) -> set[tuple[str, int]]:
+    query = f"select name, field_id from parquet_schema({list(map(str, paths))}) where field_id >= 0"
+    return set(duckdb.sql(query).fetchall())
+
+
+def check(folder: Path) -> int:
+    """Returns how many readers could read the inputs."""
+    inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
+    compared = 0
+    for reader in READERS:
+        try:
+            want = rows_of(reader, inputs)
+        except (Exception, pl.exceptions.PanicException):  # noqa: BLE001, S112
+            continue
+        got, compared = rows_of(reader, outputs), compared + 1
+        assert list(got) == sorted(want), reader
+        for k, row in got.items():
+            assert row == want[k], f"{reader} read {want[k]} from an input, and {row} from the output"
+    assert field_ids(inputs) == field_ids(outputs)
+    for output in outputs:
+        metadata = pq.read_metadata(output).metadata or {}
+        assert all("bbox" not in c for c in json.loads(metadata.get(b"geo", "{}")).get("columns", {}).values())
+        assert len(inputs) == 1 or b"file" not in metadata, "one input's metadata was kept"
+    return compared
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "write":
+        write(Path(sys.argv[2]), int(sys.argv[3]), int(sys.argv[4]))
+    else:
+        readers, failures = [], []
+        for case in sorted(Path(sys.argv[2]).iterdir()):
+            try:
+                readers.append(check(case))
+            except (Exception, pl.exceptions.PanicException) as error:  # noqa: BLE001
+                failures.append(f"{case.name}: {error!r:.1500}")
+        assert not failures, "\n".join(failures)
+        assert sum(readers) > 0.9 * len(READERS) * len(readers), f"few readers could read the inputs: {readers}"

@@ -1,0 +1,126 @@
+// Package columns holds what a Parquet table's format options declare, and the rules for which files fit them.
+// Writers, mergers and the coordinator's check of a writer's rights all use these rules. It reads no file.
+//
+// A declaration only ever grows: every file that fitted it before a change still fits it after. That is what lets a
+// writer check a file against the options of its lease, and lets any two files of a table be merged.
+package columns
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Options is TableSpec.format_options. Without SortBy, it also describes the columns of one file.
+type Options struct {
+	SortBy []string `json:"sort_by"`
+	// Columns is empty until a file has declared them.
+	Columns List `json:"columns,omitempty"`
+	// Marks say, for some top-level columns, what their stored values mean beyond their type.
+	Marks map[string]string `json:"marks,omitempty"`
+	// FieldIDs are by the path of a column or of a part of one.
+	FieldIDs map[string]int32 `json:"field_ids,omitempty"`
+}
+
+// Column is a top-level column, with the text of its type.
+type Column struct{ Name, Type string }
+
+// List is a JSON object of types by name, in the order in which the columns were declared.
+type List []Column
+
+// Parse reads format options, and refuses any that it would ignore.
+func Parse(text string) (*Options, error) {
+	o := &Options{}
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(o); err != nil {
+		return nil, err
+	}
+	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
+		return nil, errors.New("there is more text after the JSON object")
+	}
+	if len(o.SortBy) == 0 {
+		return nil, errors.New("sort_by is empty")
+	}
+	return o, nil
+}
+
+// String returns the options as JSON.
+func (o *Options) String() string { return string(appendJSON(nil, o)) }
+
+// appendJSON leaves the angle brackets of a type readable. Its callers pass only values that can be encoded.
+func appendJSON(to []byte, value any) []byte {
+	buffer := bytes.NewBuffer(to)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value)
+	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+}
+
+// MarshalJSON implements [json.Marshaler].
+func (l List) MarshalJSON() ([]byte, error) {
+	text := []byte("{")
+	for i, c := range l {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = appendJSON(append(appendJSON(text, c.Name), ':'), c.Type)
+	}
+	return append(text, '}'), nil
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (l *List) UnmarshalJSON(text []byte) error {
+	var types map[string]string
+	if err := json.Unmarshal(text, &types); err != nil || types == nil {
+		return err
+	}
+	// The text is now known to be an object of strings, so its tokens are a brace and then names and types in turn.
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	_, _ = tokens.Token()
+	for tokens.More() {
+		token, _ := tokens.Token()
+		_, _ = tokens.Token()
+		name, _ := token.(string)
+		if types[name] == "" {
+			return fmt.Errorf("column %q has no type, or is named twice", name)
+		}
+		*l = append(*l, Column{name, types[name]})
+		delete(types, name)
+	}
+	return nil
+}
+
+// types returns the columns' types by name.
+func (l List) types() map[string]string {
+	types := make(map[string]string, len(l))
+	for _, c := range l {
+		types[c.Name] = c.Type
+	}
+	return types
+}
+
+// Clone returns a copy that can be changed.
+func (o *Options) Clone() *Options {
+	return &Options{slices.Clone(o.SortBy), slices.Clone(o.Columns), maps.Clone(o.Marks), maps.Clone(o.FieldIDs)}
+}
+
+// Equal ignores the order of the columns.
+func (o *Options) Equal(other *Options) bool {
+	return slices.Equal(o.SortBy, other.SortBy) && maps.Equal(o.Columns.types(), other.Columns.types()) &&
+		maps.Equal(o.Marks, other.Marks) && maps.Equal(o.FieldIDs, other.FieldIDs)
+}
+
+// Extends reports whether a writer could have made the options after from those before, by declaring files.
+func Extends(before, after string) bool {
+	had, err := Parse(before)
+	if err != nil {
+		return false
+	}
+	has, err := Parse(after)
+	return err == nil && had.Admit(has) == nil && had.Equal(has)
+}

@@ -1,0 +1,72 @@
+"""A table's format options: its sort order, and all that its files have declared of their columns."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass, field, replace
+from typing import Self
+
+import pyarrow as pa
+
+from ._columns import UNTYPED, Columns, admit, columns_of
+from ._errors import BadDataError, Error
+from ._marks import field_ids_of, marks_of
+from ._nodes import Message
+
+
+@dataclass(frozen=True)
+class Options:
+    sort_by: list[str]
+    columns: Columns = field(default_factory=dict)
+    marks: dict[str, str] = field(default_factory=dict)
+    field_ids: dict[str, int] = field(default_factory=dict)
+
+    @classmethod
+    def of_table(cls, spec: Message) -> Self:
+        if spec["format"] != "parquet":
+            raise Error(f"table {spec['name']!r} has the format {spec['format']!r}, and this package is for Parquet")
+        try:
+            return cls(**{key: value for key, value in json.loads(spec["format_options"]).items() if value})
+        except (ValueError, AttributeError, TypeError) as error:
+            message = f"table {spec['name']!r} has unusable format options ({error!r}). See docs/parquet.md"
+            raise Error(message) from error
+
+    @classmethod
+    def of_rows(cls, sort_by: Sequence[str], rows: pa.Table) -> Self:
+        return cls(list(sort_by), columns_of(rows.schema), marks_of(rows), field_ids_of(rows.schema))
+
+    def text(self) -> str:
+        given = {key: value for key, value in asdict(self).items() if value}
+        return json.dumps(given, ensure_ascii=False, separators=(",", ":"))
+
+    def admit(self, file: Self) -> Self:
+        """Returns the options with a file's columns added, unless it could not be merged with the table's others."""
+        wider = replace(self, columns=admit(self.columns, file.columns), marks=file.marks | self.marks)
+        for name, text in wider.columns.items():
+            ours, theirs = self.columns.get(name, UNTYPED), file.columns.get(name, UNTYPED)
+            if UNTYPED not in (ours, theirs):
+                self._compare_column(file, name)
+            elif self.columns and name in wider.marks and "LIST(" in text:
+                raise BadDataError(
+                    f"column {name!r} must be in every append, since a list of fixed size cannot be null"
+                )
+        return replace(wider, field_ids=self._admit_field_ids(file.field_ids))
+
+    def _compare_column(self, file: Self, name: str) -> None:
+        ours, theirs = self.columns[name], file.columns[name]
+        # A decimal's key depends on whether it is stored as an integer.
+        if name in self.sort_by and ours.startswith("INT") != theirs.startswith("INT"):
+            raise BadDataError(f"sort column {name!r} would be stored as {theirs}, but the table's is {ours}")
+        if self.marks.get(name) != file.marks.get(name):
+            raise BadDataError(
+                f"column {name!r} has the mark {file.marks.get(name)!r}, but the table's has {self.marks.get(name)!r}, "
+                "so their stored values do not mean the same; give it the type that it had before, or a new name"
+            )
+
+    def _admit_field_ids(self, ids: dict[str, int]) -> dict[str, int]:
+        paths = {number: path for path, number in self.field_ids.items()}
+        for path, number in ids.items():
+            if (declared := self.field_ids.get(path, number)) != number:
+                raise BadDataError(f"column {path!r} has field id {number}, but the table's has {declared}")
+            if (other := paths.setdefault(number, path)) != path:
+                raise BadDataError(f"column {path!r} has field id {number}, which belongs to {other!r}")
+        return self.field_ids | ids

@@ -1,0 +1,74 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrystone/tamp/internal/heap"
+)
+
+const (
+	// Scratches beyond this are no faster in memory than in the system's cache of their files.
+	maxScratchBytesPerSlot = 320 << 20
+	// A job that waits for memory reports progress this often, since the wait is not its own fault.
+	memoryWaitReport = time.Second
+)
+
+// memory is a worker's budget. Scratches can fall back on the disk, so they have a part of their own and never wait.
+// Mergers wait for the rest.
+type memory struct {
+	scratch, working *semaphore.Weighted
+	workingBytes     int64
+}
+
+func newMemory(bytes uint64, slots int64) *memory {
+	if bytes == 0 {
+		// The other half is for garbage that is not yet collected, and for the program itself.
+		bytes = heap.Limit() / 2
+	}
+	total := int64(min(bytes, math.MaxInt64))
+	scratch := min(total/4, slots*maxScratchBytesPerSlot)
+	return &memory{semaphore.NewWeighted(scratch), semaphore.NewWeighted(total - scratch), total - scratch}
+}
+
+// MemoryLimit returns the most that [Task.ReserveMemory] can give. Outside [Run] there is no limit.
+func (t *Task) MemoryLimit() int64 {
+	if t.memory == nil {
+		return math.MaxInt64
+	}
+	return t.memory.workingBytes
+}
+
+// ReserveMemory waits until other jobs have left that many bytes of the worker's budget, and fails at once if the
+// budget is too small. A merger calls release before it reserves again, or two could wait for each other.
+func (t *Task) ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error) {
+	if t.memory == nil {
+		return func() {}, nil
+	}
+	if bytes > t.memory.workingBytes {
+		return nil, fmt.Errorf("the job needs %s of memory, and this worker's budget has %s for merging; give it more",
+			humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(t.memory.workingBytes)))
+	}
+	release = func() { t.memory.working.Release(bytes) }
+	if t.memory.working.TryAcquire(bytes) {
+		return release, nil
+	}
+	// One call keeps the job's place in the queue, so that a large job is not passed by small ones for ever.
+	acquired := make(chan error, 1)
+	go func() { acquired <- t.memory.working.Acquire(ctx, bytes) }()
+	for report := time.Tick(memoryWaitReport); ; t.Progress() {
+		select {
+		case err := <-acquired:
+			if err != nil {
+				return nil, err
+			}
+			return release, nil
+		case <-report:
+		}
+	}
+}
