@@ -93,6 +93,7 @@ type Command struct {
 	//	*Command_Grant
 	//	*Command_Expire
 	//	*Command_Narrow
+	//	*Command_RecordLives
 	//	*Command_Collected
 	//	*Command_Reincarnate
 	//	*Command_Backup
@@ -254,6 +255,15 @@ func (x *Command) GetNarrow() *Narrow {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Narrow); ok {
 			return x.Narrow
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordLives() *RecordLives {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RecordLives); ok {
+			return x.RecordLives
 		}
 	}
 	return nil
@@ -472,6 +482,10 @@ type Command_Narrow struct {
 	Narrow *Narrow `protobuf:"bytes,11,opt,name=narrow,proto3,oneof"`
 }
 
+type Command_RecordLives struct {
+	RecordLives *RecordLives `protobuf:"bytes,80,opt,name=record_lives,json=recordLives,proto3,oneof"`
+}
+
 type Command_Collected struct {
 	// From the collector.
 	Collected *Collected `protobuf:"bytes,12,opt,name=collected,proto3,oneof"`
@@ -574,6 +588,8 @@ func (*Command_Grant) isCommand_Op() {}
 func (*Command_Expire) isCommand_Op() {}
 
 func (*Command_Narrow) isCommand_Op() {}
+
+func (*Command_RecordLives) isCommand_Op() {}
 
 func (*Command_Collected) isCommand_Op() {}
 
@@ -1318,6 +1334,52 @@ func (x *Divergence) GetCheckpoint() uint64 {
 	return 0
 }
 
+// A leader's first command, if a replica has recovered since the last such. It shows a cold start.
+type RecordLives struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The random name of each replica's life.
+	Lives         []uint64 `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLives) Reset() {
+	*x = RecordLives{}
+	mi := &file_internal_wire_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLives) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLives) ProtoMessage() {}
+
+func (x *RecordLives) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLives.ProtoReflect.Descriptor instead.
+func (*RecordLives) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordLives) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -1325,7 +1387,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xa1\r\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xde\r\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1340,7 +1402,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05grant\x18\t \x01(\v2\x10.tamp.wire.GrantH\x00R\x05grant\x12+\n" +
 	"\x06expire\x18\n" +
 	" \x01(\v2\x11.tamp.wire.ExpireH\x00R\x06expire\x12+\n" +
-	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x124\n" +
+	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x12;\n" +
+	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
@@ -1420,7 +1483,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\x04R\n" +
-	"checkpointB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"checkpoint\"#\n" +
+	"\vRecordLives\x12\x14\n" +
+	"\x05lives\x18\x01 \x03(\x06R\x05livesB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -1434,7 +1499,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -1448,70 +1513,72 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
 	(*ClusterRecord)(nil),              // 10: tamp.wire.ClusterRecord
 	(*Divergence)(nil),                 // 11: tamp.wire.Divergence
-	(*v1.RenewRequest)(nil),            // 12: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 13: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 14: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 15: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 16: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 17: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 18: tamp.wire.BackupStep
-	(*StampStep)(nil),                  // 19: tamp.wire.StampStep
-	(*v1.CreateCredentialRequest)(nil), // 20: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 21: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 22: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 23: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 24: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 25: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 26: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 27: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 28: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 29: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 30: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 31: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 32: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 33: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 34: tamp.v1.Settings
+	(*RecordLives)(nil),                // 12: tamp.wire.RecordLives
+	(*v1.RenewRequest)(nil),            // 13: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 14: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 15: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 16: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 17: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 18: tamp.v1.TakeBlockRequest
+	(*BackupStep)(nil),                 // 19: tamp.wire.BackupStep
+	(*StampStep)(nil),                  // 20: tamp.wire.StampStep
+	(*v1.CreateCredentialRequest)(nil), // 21: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 22: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 23: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 24: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 25: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 26: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 27: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 28: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 29: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 30: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 31: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 32: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 33: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 34: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 35: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
 	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	12, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	13, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	14, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	15, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	16, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	17, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	13, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	14, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	15, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	16, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	17, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	18, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
 	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
 	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
 	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
 	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	7,  // 12: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	8,  // 13: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	18, // 14: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	11, // 15: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	19, // 16: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	20, // 17: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	21, // 18: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	22, // 19: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	23, // 20: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	24, // 21: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	25, // 22: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	26, // 23: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	27, // 24: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	10, // 25: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	28, // 26: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 27: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	29, // 28: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	30, // 29: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	31, // 30: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	32, // 31: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	33, // 32: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	34, // 33: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	12, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	7,  // 13: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	8,  // 14: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	19, // 15: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	11, // 16: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	20, // 17: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	21, // 18: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	22, // 19: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	23, // 20: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	24, // 21: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	25, // 22: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	26, // 23: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	27, // 24: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	28, // 25: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	10, // 26: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	29, // 27: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	9,  // 28: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	30, // 29: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	31, // 30: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	32, // 31: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	33, // 32: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	34, // 33: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	35, // 34: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1533,6 +1600,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Grant)(nil),
 		(*Command_Expire)(nil),
 		(*Command_Narrow)(nil),
+		(*Command_RecordLives)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Backup)(nil),
@@ -1558,7 +1626,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,6 +83,7 @@ type CatalogHeader struct {
 	LastRemovalMs int64   `protobuf:"varint,5,opt,name=last_removal_ms,json=lastRemovalMs,proto3" json:"last_removal_ms,omitempty"`
 	LastJob       uint64  `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
 	LastCounter   uint64  `protobuf:"varint,7,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
+	Starts        *Starts `protobuf:"bytes,80,opt,name=starts,proto3" json:"starts,omitempty"`
 	Totals        *Totals `protobuf:"bytes,8,opt,name=totals,proto3" json:"totals,omitempty"`
 	Tables        uint64  `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
 	Jobs          uint64  `protobuf:"varint,10,opt,name=jobs,proto3" json:"jobs,omitempty"`
@@ -193,6 +194,13 @@ func (x *CatalogHeader) GetLastCounter() uint64 {
 	return 0
 }
 
+func (x *CatalogHeader) GetStarts() *Starts {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 func (x *CatalogHeader) GetTotals() *Totals {
 	if x != nil {
 		return x.Totals
@@ -298,6 +306,130 @@ func (x *CatalogHeader) GetDivergence() *Divergence {
 	return nil
 }
 
+// What a shard knows of its replicas' boots.
+type Starts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last RecordLives, with the incarnation at that time.
+	Lives       []uint64 `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	Incarnation uint32   `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The tokens that cold starts have skipped. Rising.
+	Skipped []*TokenRange `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// Nothing is deleted before this shard time.
+	PausedUntilMs int64 `protobuf:"varint,4,opt,name=paused_until_ms,json=pausedUntilMs,proto3" json:"paused_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Starts) Reset() {
+	*x = Starts{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Starts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Starts) ProtoMessage() {}
+
+func (x *Starts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Starts.ProtoReflect.Descriptor instead.
+func (*Starts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Starts) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+func (x *Starts) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Starts) GetSkipped() []*TokenRange {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *Starts) GetPausedUntilMs() int64 {
+	if x != nil {
+		return x.PausedUntilMs
+	}
+	return 0
+}
+
+type TokenRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRange) Reset() {
+	*x = TokenRange{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRange) ProtoMessage() {}
+
+func (x *TokenRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
+func (*TokenRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TokenRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommittedJobs uint64                 `protobuf:"varint,1,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
@@ -311,7 +443,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +455,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +468,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Totals) GetCommittedJobs() uint64 {
@@ -409,7 +541,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +553,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +566,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableHeader) GetSpec() *v1.TableSpec {
@@ -595,7 +727,7 @@ type ForcedMerge struct {
 
 func (x *ForcedMerge) Reset() {
 	*x = ForcedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +739,7 @@ func (x *ForcedMerge) String() string {
 func (*ForcedMerge) ProtoMessage() {}
 
 func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +752,7 @@ func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
 func (*ForcedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForcedMerge) GetCells() *v1.Cells {
@@ -650,7 +782,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +794,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +807,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Producer) GetName() string {
@@ -717,7 +849,7 @@ type CommitSummary struct {
 
 func (x *CommitSummary) Reset() {
 	*x = CommitSummary{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +861,7 @@ func (x *CommitSummary) String() string {
 func (*CommitSummary) ProtoMessage() {}
 
 func (x *CommitSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +874,7 @@ func (x *CommitSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSummary.ProtoReflect.Descriptor instead.
 func (*CommitSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitSummary) GetRows() uint64 {
@@ -776,7 +908,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +920,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +933,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -836,7 +968,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +980,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +993,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -959,7 +1091,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1103,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1116,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1069,7 +1201,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1213,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1226,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1139,7 +1271,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1283,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1296,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1265,7 +1397,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1409,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1422,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1340,7 +1472,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1484,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1497,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1393,7 +1525,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc7\x06\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xf2\x06\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1403,6 +1535,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0flast_removal_ms\x18\x05 \x01(\x03R\rlastRemovalMs\x12\x19\n" +
 	"\blast_job\x18\x06 \x01(\x04R\alastJob\x12!\n" +
 	"\flast_counter\x18\a \x01(\x04R\vlastCounter\x12)\n" +
+	"\x06starts\x18P \x01(\v2\x11.tamp.wire.StartsR\x06starts\x12)\n" +
 	"\x06totals\x18\b \x01(\v2\x11.tamp.wire.TotalsR\x06totals\x12\x16\n" +
 	"\x06tables\x18\t \x01(\x04R\x06tables\x12\x12\n" +
 	"\x04jobs\x18\n" +
@@ -1421,7 +1554,16 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18@ \x01(\x04R\x05epoch\x125\n" +
 	"\n" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
-	"divergence\"\xc5\x01\n" +
+	"divergence\"\x99\x01\n" +
+	"\x06Starts\x12\x14\n" +
+	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
+	"\askipped\x18\x03 \x03(\v2\x15.tamp.wire.TokenRangeR\askipped\x12&\n" +
+	"\x0fpaused_until_ms\x18\x04 \x01(\x03R\rpausedUntilMs\"6\n" +
+	"\n" +
+	"TokenRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
@@ -1544,57 +1686,61 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
-	(*Totals)(nil),            // 2: tamp.wire.Totals
-	(*TableHeader)(nil),       // 3: tamp.wire.TableHeader
-	(*ForcedMerge)(nil),       // 4: tamp.wire.ForcedMerge
-	(*Producer)(nil),          // 5: tamp.wire.Producer
-	(*CommitSummary)(nil),     // 6: tamp.wire.CommitSummary
-	(*HeldGarbage)(nil),       // 7: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 8: tamp.wire.SavedJob
-	(*Trouble)(nil),           // 9: tamp.wire.Trouble
-	(*Blame)(nil),             // 10: tamp.wire.Blame
-	(*SavedLease)(nil),        // 11: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 12: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 13: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 14: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 15: tamp.v1.CredentialList
-	(*Backups)(nil),           // 16: tamp.wire.Backups
-	(*Stamps)(nil),            // 17: tamp.wire.Stamps
-	(*Divergence)(nil),        // 18: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 19: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 20: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 21: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 22: tamp.v1.ReleaseCause
+	(*Starts)(nil),            // 2: tamp.wire.Starts
+	(*TokenRange)(nil),        // 3: tamp.wire.TokenRange
+	(*Totals)(nil),            // 4: tamp.wire.Totals
+	(*TableHeader)(nil),       // 5: tamp.wire.TableHeader
+	(*ForcedMerge)(nil),       // 6: tamp.wire.ForcedMerge
+	(*Producer)(nil),          // 7: tamp.wire.Producer
+	(*CommitSummary)(nil),     // 8: tamp.wire.CommitSummary
+	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 10: tamp.wire.SavedJob
+	(*Trouble)(nil),           // 11: tamp.wire.Trouble
+	(*Blame)(nil),             // 12: tamp.wire.Blame
+	(*SavedLease)(nil),        // 13: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 14: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 15: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 16: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 17: tamp.v1.CredentialList
+	(*Backups)(nil),           // 18: tamp.wire.Backups
+	(*Stamps)(nil),            // 19: tamp.wire.Stamps
+	(*Divergence)(nil),        // 20: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 21: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 22: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 23: tamp.v1.Cells
+	(v1.ReleaseCause)(0),      // 24: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	14, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	15, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
-	2,  // 2: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	16, // 3: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	17, // 4: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	12, // 5: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	18, // 6: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	19, // 7: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	5,  // 8: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	7,  // 9: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	20, // 10: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	4,  // 11: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	21, // 12: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	6,  // 13: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	6,  // 14: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	9,  // 15: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	22, // 16: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	10, // 17: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 18: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	17, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
+	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
+	18, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	19, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	14, // 6: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	20, // 7: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	3,  // 8: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	21, // 9: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	7,  // 10: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	9,  // 11: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	22, // 12: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	6,  // 13: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	23, // 14: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	8,  // 15: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	8,  // 16: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	11, // 17: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	24, // 18: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	12, // 19: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 20: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1605,14 +1751,14 @@ func file_internal_wire_snapshot_proto_init() {
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_init()
 	file_internal_wire_stamp_proto_init()
-	file_internal_wire_snapshot_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_wire_snapshot_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,7 @@ type Catalog struct {
 	lastRemovalMs int64
 	// The last number issued of each kind.
 	lastTable, lastJob, lastCounter uint64
+	starts                          *wire.Starts // Replaced, never changed.
 	totals                          *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable uint64
@@ -185,6 +186,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.stampStep(op.Stamp)
 	case *wire.Command_Backup:
 		return c.backupStep(op.Backup)
+	case *wire.Command_RecordLives:
+		return c.recordLives(op.RecordLives)
 	case *wire.Command_Reincarnate:
 		return c.reincarnate(op.Reincarnate)
 	case *wire.Command_CreateCredential:
@@ -226,8 +229,8 @@ func (c *Catalog) TimeMs() int64 { return c.timeMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
 func (c *Catalog) HasDeadline() bool {
-	// Only a new checkpoint can show that replicas agree again.
-	return len(c.Diverged()) > 0 || c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
+	// Deleting resumes after a cold start's pause, or once a new checkpoint shows that replicas agree again.
+	return c.AfterColdStart() || len(c.Diverged()) > 0 || c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
 }
 
 // Incarnation returns the current incarnation.

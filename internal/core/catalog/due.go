@@ -37,7 +37,7 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 }
 
 // deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
-func (c *Catalog) deletingStopped() bool { return len(c.Diverged()) > 0 }
+func (c *Catalog) deletingStopped() bool { return c.AfterColdStart() || len(c.Diverged()) > 0 }
 
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.

@@ -40,6 +40,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
 	c.backups.Backups = clone(h.GetBackups())
 	c.stamps = h.GetStamps()
+	c.starts = h.GetStarts()
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}

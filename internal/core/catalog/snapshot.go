@@ -74,7 +74,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 	}
 	f.header = &wire.CatalogHeader{
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
-		Builds: c.builds.names,
+		Builds: c.builds.names, Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: c.forgottenTable,

@@ -7,7 +7,7 @@ import "slices"
 type Sweep struct {
 	root        string
 	incarnation uint32
-	lastCounter uint64
+	issued      issuedTokens
 	open        []uint64 // Rising.
 	images      map[uint64]*Image
 }
@@ -15,7 +15,7 @@ type Sweep struct {
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []uint64) *Sweep {
 	s := &Sweep{
-		root: c.settings.GetRoot(), incarnation: c.Incarnation(), lastCounter: c.lastCounter,
+		root: c.settings.GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
 		open: c.openCounters(), images: map[uint64]*Image{},
 	}
 	for _, id := range tables {
@@ -42,7 +42,7 @@ func (s *Sweep) Closed(path string) bool {
 
 func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
 	n, ok := ParsePath(s.root, path)
-	issued := ok && n.Incarnation == s.incarnation && n.Counter > 0 && n.Counter <= s.lastCounter
+	issued := ok && n.Incarnation == s.incarnation && s.issued.has(n.Counter)
 	_, open := slices.BinarySearch(s.open, n.Counter)
 	return n, issued && s.images[n.Table] != nil && !open
 }
@@ -115,7 +115,7 @@ func (g *garbageLog) bodies(yield func(string) bool) {
 
 // Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
 func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
-	image, root, incarnation, lastCounter := c.imageOf(table), c.settings.GetRoot(), c.Incarnation(), c.lastCounter
+	image, root, incarnation, issued := c.imageOf(table), c.settings.GetRoot(), c.Incarnation(), c.issuedTokens()
 	if image == nil {
 		return func() []string { return paths }
 	}
@@ -125,7 +125,7 @@ func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
 		var unknown []string
 		for _, path := range paths {
 			n, ok := ParsePath(root, path)
-			if ok = ok && n.Table == table; !ok || n.Incarnation != incarnation || n.Counter == 0 || n.Counter > lastCounter {
+			if ok = ok && n.Table == table; !ok || n.Incarnation != incarnation || !issued.has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
 			}
 		}

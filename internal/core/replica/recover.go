@@ -20,6 +20,15 @@ type copying struct {
 	askedAt, heardAt, wait uint64
 }
 
+// Lives returns the random name of each member's latest life, as far as this replica knows.
+func (r *Replica) Lives() []uint64 {
+	nonces := make([]uint64, len(r.lives))
+	for i, life := range r.lives {
+		nonces[i] = life.GetNonce()
+	}
+	return nonces
+}
+
 // admit reports whether a message is between the latest lives of its two members.
 func (r *Replica) admit(p *peer, m *wire.ReplicaMessage) bool {
 	r.learn(p, m.GetFrom())

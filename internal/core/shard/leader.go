@@ -43,7 +43,8 @@ type leader struct {
 	declined declinedClaims
 	cutAt    time.Duration // When the latest entry was cut.
 	// The next entry is logged even if it is empty.
-	owesEntry bool
+	owesEntry    bool
+	checkedLives bool
 
 	unproposed *proposal // Cut, but refused by the log so far.
 	proposed   []*proposal
@@ -169,6 +170,7 @@ func (l *leader) propose() {
 func (l *leader) cut() *proposal {
 	renewals := min(len(l.renewals), entryRenewals)
 	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests = l.appendLives(requests)
 	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
 	for _, n := range l.dispatcher.TakeNarrows() {
@@ -186,6 +188,19 @@ func (l *leader) cut() *proposal {
 		entry.Commands[i] = r.command
 	}
 	return &proposal{l.now, entry, wire.EncodeEntry(entry), requests}
+}
+
+// appendLives starts the term's first entry, so that no token is issued before a cold start is noticed.
+func (l *leader) appendLives(requests []request) []request {
+	if l.checkedLives {
+		return requests
+	}
+	l.checkedLives = true
+	if lives := l.replica.Lives(); !l.catalog.KnowsLives(lives) {
+		op := &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: lives}}
+		return append(requests, request{command: &wire.Command{Op: op}})
+	}
+	return requests
 }
 
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.

@@ -60,6 +60,7 @@ func (w *world) settle() {
 	})
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
+	w.awaitColdStarts()
 	w.await(settleWithin, func() string {
 		w.hastenQuarantine()
 		return w.unfinished()

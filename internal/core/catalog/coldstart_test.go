@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func recordLives(c *Catalog, lives ...uint64) {
+	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: lives}}}}})
+}
+
+// abandonIngest returns a path under a new token, which it closes.
+func abandonIngest(c *Catalog) string {
+	o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+	applyOne(c, &wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: o.Lease.Token}}})
+	return Prefix(o.Root, o.TableId, o.Lease.Token) + "file"
+}
+
+func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
+	original := New(0, 1, nil)
+	recordLives(original, 1, 2, 3)
+	create := &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "test"}}
+	applyOne(original, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}})
+	shared := abandonIngest(original)
+	copied := reloaded(t, original)
+
+	// The original's machines reboot in turn, and the copy's all start without markers.
+	recordLives(original, 4, 5, 3)
+	recordLives(original, 4, 5, 6)
+	recordLives(copied, 7, 8, 9)
+	if original.AfterColdStart() || !copied.AfterColdStart() || !copied.HasDeadline() {
+		t.Fatalf("cold: the original %v, the copy %v", original.AfterColdStart(), copied.AfterColdStart())
+	}
+	own := abandonIngest(copied)
+	paths := []string{shared, own}
+	for range 2 * verdictsPerPage {
+		paths = append(paths, abandonIngest(original))
+	}
+	if slices.Contains(paths[2:], own) {
+		t.Errorf("both write %s", own)
+	}
+	orphans := func(c *Catalog) []string { return c.Sweep([]uint64{c.Table("t").ID()}).Orphans(paths) }
+	if got := orphans(copied); len(got) > 0 {
+		t.Errorf("in its first minute the copy sweeps %v", got)
+	}
+	copied.Apply(&wire.Entry{TimeMs: copied.TimeMs() + coldStartPauseMs})
+	if got := orphans(reloaded(t, copied)); !slices.Equal(got, paths[:2]) {
+		t.Errorf("later the copy sweeps %v", got)
+	}
+	if slices.Contains(orphans(original), own) {
+		t.Error("the original sweeps the copy's object")
+	}
+}
+
+func TestANewIncarnationIsNoColdStart(t *testing.T) {
+	c := New(0, 1, nil)
+	recordLives(c, 1)
+	c.reincarnate(&wire.Reincarnate{Incarnation: 2})
+	if recordLives(c, 2); c.AfterColdStart() {
+		t.Error("an override counts as a cold start")
+	}
+}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// coldStartPause is how long a shard deletes nothing after a cold start.
+const coldStartPause = time.Minute
+
+// awaitColdStarts lets that pause run out. Merging gets no more time for it.
+func (w *world) awaitColdStarts() {
+	paused := func(g *group) bool {
+		leader := w.leaderOf(g)
+		return leader != nil && leader.shard.Catalog().AfterColdStart()
+	}
+	if !slices.ContainsFunc(w.groups, paused) {
+		return
+	}
+	w.reach("cold start")
+	began := w.now
+	w.await(settleWithin, func() string {
+		w.hastenQuarantine()
+		for _, g := range w.groups {
+			leader := w.leaderOf(g)
+			if leader == nil {
+				return fmt.Sprintf("shard %d lacks a leader", g.id)
+			}
+			if s := leader.shard.Status(); s.GetOpenLeases()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetBacklogRuns() > 0 {
+				return fmt.Sprintf("shard %d still has leases, jobs or runs to merge", g.id)
+			}
+		}
+		return ""
+	})
+	w.await(began+coldStartPause+time.Second-w.now, func() string {
+		if slices.ContainsFunc(w.groups, paused) {
+			return "deleting is still paused after a cold start"
+		}
+		return ""
+	})
+}
