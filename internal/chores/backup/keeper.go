@@ -60,7 +60,7 @@ type view struct {
 }
 
 func (v *view) take(c *catalog.Catalog) {
-	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup(), c.HasFiles()}
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), !c.AfterColdStart() && c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup(), c.HasFiles()}
 }
 
 // NewRequest returns a number for a new request.

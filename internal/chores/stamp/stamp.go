@@ -88,7 +88,7 @@ type view struct {
 
 func (v *view) take(c *catalog.Catalog) {
 	*v = view{
-		stamps: c.Stamps(), settings: c.Settings(),
+		stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
 		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(), newestBackup: c.NewestBackup(),
 		everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
 	}

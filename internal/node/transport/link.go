@@ -86,7 +86,8 @@ func (l *link) take() []*wire.Parcel {
 	return parcels
 }
 
-// run keeps the link connected until ctx ends. It calls failed after each lost connection or attempt.
+// run keeps the link connected until ctx ends. It calls failed when a connection is lost, or an attempt meets silence.
+// An attempt that is refused says nothing about other connections, and their callers get the same refusal.
 func (l *link) run(ctx context.Context, failed func()) {
 	wait, reported, lostAt := minRedialWait, "", time.Now()
 	for {
@@ -102,7 +103,9 @@ func (l *link) run(ctx context.Context, failed func()) {
 		if wait == minRedialWait {
 			lostAt = time.Now()
 		}
-		failed()
+		if wait == minRedialWait || errors.Is(err, errSilent) {
+			failed()
+		}
 		l.take() // What waited out a failure is stale.
 		// One line for each kind of failure, not for each attempt.
 		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
