@@ -109,7 +109,7 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 		} else if trailingComment.MatchString(text) {
 			return fmt.Errorf("%s: the value of %s seems to end in a comment; give the comment its own line, or put the whole value in double quotes", source, name)
 		}
-		if _, set := values[name]; !set && text != "" {
+		if _, set := values[name]; !set {
 			values[name] = sourcedValue{text, source}
 		}
 	}

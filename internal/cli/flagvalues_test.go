@@ -22,7 +22,7 @@ func TestAFlagsFileReadsAsEditorsSaveIt(t *testing.T) {
 	for name, text := range map[string]string{
 		"cr":     "# Mine.\rfan-in = 4\r",
 		"crlf":   "\ufeff# Mine.\r\nfan-in = 04\r\n",
-		"quoted": "fan-in='4'\nformat=\n",
+		"quoted": "fan-in='4'\n",
 		"utf16":  "\xff\xfef\x00a\x00n\x00-\x00i\x00n\x00=\x004\x00",
 	} {
 		path := filepath.Join(t.TempDir(), name)

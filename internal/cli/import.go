@@ -1,17 +1,18 @@
 package cli
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,15 +24,15 @@ const (
 	importBatchSequences = 2000
 	// Tables at once. A table's batches go in order, and small ones share log entries.
 	parallelImports = 16
-	parallelStats   = 32
 )
 
 type importCmd struct {
-	Manifest   string `arg:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
+	Manifest   string `arg:"" optional:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
 	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
 	Undo       bool   `commandLineOnly:"" help:"Drop the manifest's tables and free their paths, if nothing has been written to them or merged. No object is deleted."`
 	Edited     bool   `commandLineOnly:"" help:"Take an export whose lines you have changed. Otherwise one with lost, moved or changed lines is refused."`
-	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check that each object is in the store at its size, which takes a request for each. On by default."`
+	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check each object's size in the store and, in a built-in format, its rows and keys. On by default."`
+	prefixFlags
 	connectFlags
 }
 
@@ -41,15 +42,22 @@ func (*importCmd) Help() string {
   {"spec":{"name":"events","format":"sstable"}}
   {"table":"events","files":[{"path":"old/1.sst","bytes":4096,"rows":80,"min_key_text":"a","max_key_text":"m"}]}
 
+A folder of sstables or Parquet files needs no manifest:
+
+  tamp import --prefix old/events --table events
+
 Nothing changes unless the whole manifest is sound, and agrees with the store. If an import is interrupted, run it again. The tables' merging is left paused. Until a table is merged or written to, --undo takes its import back.`
 }
 
 // An importing is one table's part of an import.
 type importing struct {
 	*manifest.Table
-	id      uint64         // 0 if the table is yet to be made.
-	fresh   []manifest.Run // Those that are not yet imported.
-	retains bool           // The table has a retention.
+	id    uint64         // 0 if the table is yet to be made.
+	fresh []manifest.Run // Those that are not yet imported.
+	// spec is the table's. Checking the store adds the columns of Parquet files, which makes it differ from declared.
+	spec     *tampv1.TableSpec
+	declared string
+	retains  bool // The table has a retention.
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -60,9 +68,19 @@ func filesIn(runs []manifest.Run) (files int) {
 }
 
 func (c *importCmd) Run(ctx context.Context, out *console) error {
+	switch {
+	case (c.Manifest == "") == (c.Prefix == ""):
+		return usagef("give a manifest, or --prefix and --table")
+	case c.Prefix == "" && c.prefixFlags != (prefixFlags{}):
+		return usagef("--window, --newest-by-name and --print go with --prefix")
+	}
 	return c.stream(ctx, func(conn *connection) error {
+		if c.Print {
+			_, err := c.writeManifest(ctx, out, conn, out.stdout)
+			return err
+		}
 		var all, fresh int
-		tables, err := c.read(out, conn)
+		tables, inspected, err := c.read(ctx, out, conn)
 		if err == nil && c.Undo {
 			return c.undo(ctx, out, conn, tables)
 		}
@@ -75,8 +93,10 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		for _, t := range tables {
 			fresh += filesIn(t.fresh)
 		}
-		if err == nil && c.CheckStore && conn.hasStore() {
-			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "found in the store", fresh))
+		if err == nil && inspected != nil {
+			tables[0].spec = inspected
+		} else if err == nil && c.CheckStore && conn.hasStore() {
+			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "checked in the store", fresh))
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
@@ -105,12 +125,22 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 	})
 }
 
-func (c *importCmd) read(out *console, conn *connection) ([]*importing, error) {
+// read also returns, if it made the manifest itself from a folder's files, their table's spec with their columns.
+func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_ []*importing, inspected *tampv1.TableSpec, err error) {
 	from := out.stdin
-	if c.Manifest != "-" {
+	switch {
+	case c.Prefix != "" && c.Undo:
+		return []*importing{{Table: &manifest.Table{Name: c.Table}}}, nil, nil
+	case c.Prefix != "":
+		made := &bytes.Buffer{}
+		if inspected, err = c.writeManifest(ctx, out, conn, made); err != nil {
+			return nil, nil, err
+		}
+		from = made
+	case c.Manifest != "-":
 		file, err := os.Open(c.Manifest)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		defer file.Close()
 		from = file
@@ -123,7 +153,7 @@ func (c *importCmd) read(out *console, conn *connection) ([]*importing, error) {
 	for i, t := range read {
 		tables[i] = &importing{Table: t}
 	}
-	return tables, err
+	return tables, inspected, err
 }
 
 func eachTable(ctx context.Context, conn *connection, tables []*importing, bar *progressBar,
@@ -169,17 +199,24 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	case missing && t.Spec == nil:
 		return fmt.Errorf(`there is no table %q: make it, or add a line {"spec":{"name":…,"format":…}}`, t.Name)
 	case missing:
+		t.spec, t.declared = t.Spec, t.Spec.FormatOptions
 		if f, notBuiltIn := formatOf(t.Spec); notBuiltIn == nil {
 			_, err = f.Codec(t.Spec)
 			return err
 		}
 		return nil
 	case err == nil && t.Spec != nil &&
-		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || has.GetFormatOptions() != t.Spec.GetFormatOptions()):
+		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
 	t.id, t.retains = table.GetId(), table.GetRetention() != nil
+	t.spec, t.declared = table.GetSpec(), table.GetSpec().GetFormatOptions()
 	return err
+}
+
+// hasOptions lets a Parquet table have more columns than a manifest says, since an earlier try may have declared them.
+func hasOptions(table *tampv1.TableSpec, options string) bool {
+	return table.FormatOptions == options || table.Format == parquet.Name && columns.Extends(options, table.FormatOptions)
 }
 
 func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar) error {
@@ -192,6 +229,14 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 			return err
 		}
 		t.id = table.GetId()
+	}
+	// Before the runs, so that no reader sees a file whose columns the table lacks.
+	if t.spec.FormatOptions != t.declared {
+		ctx, cancel := conn.bound(ctx)
+		defer cancel()
+		if err := parquet.Declare(ctx, conn.Client, t.Name, t.spec.FormatOptions); err != nil {
+			return err
+		}
 	}
 	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
 		bar.add(filesIn(batch))
@@ -249,37 +294,4 @@ func (t *importing) inBatches(ctx context.Context, conn *connection, left []mani
 		}
 	}
 	return nil
-}
-
-func checkObjects(ctx context.Context, conn *connection, tables []*importing, bar *progressBar) error {
-	defer bar.end()
-	store, err := openStore(conn.node)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	group, checking := errgroup.WithContext(ctx)
-	group.SetLimit(parallelStats)
-	for _, t := range tables {
-		for _, run := range t.fresh {
-			for _, f := range run.Decode().GetFiles() {
-				if checking.Err() != nil {
-					return cmp.Or(group.Wait(), ctx.Err())
-				}
-				group.Go(func() error {
-					switch size, err := store.Stat(checking, f.GetPath()); {
-					case errors.Is(err, fs.ErrNotExist):
-						return fmt.Errorf("line %d: %q is not in the store", run.Line, f.GetPath())
-					case err != nil:
-						return fmt.Errorf("%w\nTo import without checking the store, add --no-check-store", err)
-					case uint64(size) != f.GetBytes():
-						return fmt.Errorf("line %d: %q has %d bytes in the store, not %d", run.Line, f.GetPath(), size, f.GetBytes())
-					}
-					bar.add(1)
-					return nil
-				})
-			}
-		}
-	}
-	return group.Wait()
 }

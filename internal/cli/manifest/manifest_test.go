@@ -22,7 +22,7 @@ func TestReadsAsEditorsSave(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(specLine + runLine)
 	for _, text := range []string{
 		specLine + runLine, runLine + specLine + specLine, "\ufeff" + specLine + " \n\n" + strings.TrimSpace(runLine),
-		strings.ReplaceAll(specLine+runLine, "\n", "\r\n"), utf16,
+		strings.ReplaceAll(specLine+runLine, "\n", "\r\n"), strings.ReplaceAll(specLine+runLine, "\n", "\r"), utf16,
 	} {
 		tables, err := Read(strings.NewReader(text), "tamp", false)
 		if err != nil || len(tables) != 1 || len(tables[0].Runs) != 1 || tables[0].Spec.GetFormat() != "f" || !proto.Equal(tables[0].Runs[0].Decode(), want) {

@@ -84,6 +84,7 @@ func Read(from io.Reader, root string, edited bool) ([]*Table, error) {
 	r := &reader{root: root, edited: edited, byName: map[string]*Table{}, paths: map[uint64]int{}}
 	lines := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+	lines.Split(scanLine)
 	var chunk []parsed
 	for size, more := 0, true; more; {
 		if more = lines.Scan(); more {
@@ -105,6 +106,19 @@ func Read(from io.Reader, root string, edited bool) ([]*Table, error) {
 		return nil, r.cutShort()
 	}
 	return r.tables, nil
+}
+
+// scanLine also ends a line at a carriage return that stands alone.
+func scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	advance, line, err = bufio.ScanLines(data, atEOF)
+	searched := line
+	if advance == 0 && len(data) > 0 {
+		searched = data[:len(data)-1] // The last byte may be the first half of a CRLF.
+	}
+	if i := bytes.IndexByte(searched, '\r'); i >= 0 {
+		return i + 1, data[:i], nil
+	}
+	return advance, line, err
 }
 
 func (r *reader) cutShort() error {

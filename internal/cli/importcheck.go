@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// checkObjects compares the files that are yet to be imported with the objects in the store, and
+// adds the columns of Parquet files to their tables' specs.
+func checkObjects(ctx context.Context, conn *connection, tables []*importing, bar *progressBar) error {
+	defer bar.end()
+	store, err := openStore(conn.node)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	inspectors := make([]*inspector, len(tables))
+	group, checking := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for i, t := range tables {
+		inspectors[i] = newInspector(store, t.spec)
+		for _, run := range t.fresh {
+			for _, f := range run.Decode().GetFiles() {
+				if checking.Err() != nil {
+					return cmp.Or(group.Wait(), ctx.Err())
+				}
+				group.Go(func() error {
+					if err := checkObject(checking, store, inspectors[i], f); err != nil {
+						return fmt.Errorf("line %d: %w", run.Line, err)
+					}
+					bar.add(1)
+					return nil
+				})
+			}
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, t := range tables {
+		t.spec = inspectors[i].widened()
+	}
+	return nil
+}
+
+func checkObject(ctx context.Context, store *s3store.Store, inspector *inspector, f *tampv1.File) error {
+	const unchecked = "\nTo import without checking the store, add --no-check-store"
+	size, err := store.Stat(ctx, f.Path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%q is not in the store", f.Path)
+	case err != nil:
+		return fmt.Errorf("%w"+unchecked, err)
+	case uint64(size) != f.Bytes:
+		return fmt.Errorf("%q has %d bytes in the store, not %d", f.Path, size, f.Bytes)
+	case !canInspect(inspector.spec):
+		return nil
+	}
+	found, err := inspector.inspect(ctx, f.Path, size)
+	if _, down := errors.AsType[*worker.StoreDownError](err); down {
+		return fmt.Errorf("%w"+unchecked, err)
+	}
+	if err == nil {
+		err = checkDeclared(f, found)
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", f.Path, err)
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/cli/manifest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// prefixFlags make an import's manifest from the objects in a folder of the bucket.
+type prefixFlags struct {
+	Prefix       string `placeholder:"FOLDER" and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"Import every file in this folder of the bucket. Each folder inside it becomes a partition."`
+	Table        string `and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"The table, which must exist. It gives the format."`
+	Window       *int64 `placeholder:"N" group:"Without a manifest" commandLineOnly:"" help:"The files' window."`
+	NewestByName bool   `group:"Without a manifest" commandLineOnly:"" help:"Of sstables that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers."`
+	Print        bool   `group:"Without a manifest" commandLineOnly:"" help:"Print the manifest, and import nothing."`
+}
+
+// writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns.
+func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *connection, to io.Writer) (*tampv1.TableSpec, error) {
+	asking, cancel := conn.bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(asking, f.Table)
+	if err != nil {
+		return nil, err
+	}
+	if !canInspect(table.Spec) {
+		return nil, fmt.Errorf("the format %q is not built in, so its files cannot be read here: write a manifest", table.Spec.Format)
+	}
+	store, err := openStore(conn.node)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	folder := strings.TrimSuffix(f.Prefix, "/") + "/"
+	objects, err := dataObjects(ctx, store, folder, table.Spec)
+	if err != nil {
+		return nil, err
+	}
+
+	inspector, runs := newInspector(store, table.Spec), make([]*tampv1.Run, len(objects))
+	bar := newProgressBar(out.stderr, "read", len(objects))
+	defer bar.end()
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for i, object := range objects {
+		group.Go(func() error {
+			file, err := inspector.inspect(reading, object.Path, object.Bytes)
+			if err != nil {
+				return fmt.Errorf("%q: %w", object.Path, err)
+			}
+			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
+			runs[i] = &tampv1.Run{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64)), Files: []*tampv1.File{file}}
+			bar.add(1)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if table.Spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY && !f.NewestByName {
+		if err := checkDisjoint(runs); err != nil {
+			return nil, err
+		}
+	}
+	w := manifest.NewWriter(to)
+	_ = w.Table(&tampv1.Table{Spec: table.Spec}, nil) // Finish returns the first error.
+	for _, run := range runs {
+		_ = w.Run(f.Table, run)
+	}
+	return inspector.widened(), w.Finish()
+}
+
+// Writers leave these beside their files, and they say nothing about which files count.
+var harmlessObject = regexp.MustCompile(`(^|/)(|_SUCCESS|_metadata|_common_metadata|\.[^/]*\.crc)$`)
+
+// Spark and Hive skip whatever begins so, such as the files of a task that has not committed.
+var hiddenObject = regexp.MustCompile(`(^|/)[._]`)
+
+// dataObjects lists a folder's files by name. It refuses a folder that holds anything else: a database's
+// manifest or a table's log means that some of the files beside it are no longer part of the data.
+func dataObjects(ctx context.Context, store *s3store.Store, folder string, spec *tampv1.TableSpec) ([]s3store.Entry, error) {
+	extension := ".sst"
+	if spec.Format == parquet.Name {
+		extension = ".parquet"
+	}
+	var objects []s3store.Entry
+	var stranger string
+	err := store.Walk(ctx, folder, func(object s3store.Entry) {
+		switch name := strings.TrimPrefix(object.Path, folder); {
+		case harmlessObject.MatchString(name):
+		case strings.HasSuffix(name, extension) && !hiddenObject.MatchString(name):
+			objects = append(objects, object)
+		default:
+			stranger = cmp.Or(stranger, object.Path)
+		}
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case stranger != "":
+		return nil, fmt.Errorf("%q is not a plain %s file. If it is an engine's own record, only that engine knows which files are live: write a manifest from it. Otherwise move it away",
+			stranger, extension)
+	case len(objects) == 0:
+		return nil, fmt.Errorf("the bucket has no %s file under %q; give the folder without the bucket's name, such as old/events", extension, folder)
+	}
+	slices.SortFunc(objects, func(a, b s3store.Entry) int { return compareNames(a.Path, b.Path) })
+	return objects, nil
+}
+
+// compareNames compares runs of digits as numbers, so that 9.sst comes before 10.sst.
+func compareNames(a, b string) int {
+	const digits = "0123456789"
+	for x, y := a, b; x != "" && y != ""; {
+		restX, restY := strings.TrimLeft(x, digits), strings.TrimLeft(y, digits)
+		order := cmp.Compare(x[0], y[0])
+		if restX != x && restY != y {
+			numberX, numberY := strings.TrimLeft(x[:len(x)-len(restX)], "0"), strings.TrimLeft(y[:len(y)-len(restY)], "0")
+			order = cmp.Or(cmp.Compare(len(numberX), len(numberY)), cmp.Compare(numberX, numberY))
+		} else {
+			restX, restY = x[1:], y[1:]
+		}
+		if order != 0 {
+			return order
+		}
+		x, y = restX, restY
+	}
+	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+}
+
+// checkDisjoint refuses files whose order would matter, since nothing in a folder says what it is.
+func checkDisjoint(runs []*tampv1.Run) error {
+	runs = slices.SortedFunc(slices.Values(runs), func(a, b *tampv1.Run) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), bytes.Compare(a.Files[0].MinKey, b.Files[0].MinKey))
+	})
+	for i := 1; i < len(runs); i++ {
+		if a, b := runs[i-1].Files[0], runs[i].Files[0]; runs[i-1].Partition == runs[i].Partition && bytes.Compare(b.MinKey, a.MaxKey) <= 0 {
+			return fmt.Errorf("%q and %q may share keys, so it matters which is newer. If names tell, add --newest-by-name. Otherwise write a manifest", a.Path, b.Path)
+		}
+	}
+	return nil
+}

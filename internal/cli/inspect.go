@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/columns"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+const (
+	parallelInspections = 32
+	// One request for this much of a file's end gets its footer, and all of a small file.
+	tailBytes = 256 << 10
+)
+
+// An inspector reads the footers of objects that are to join one table, and collects the columns
+// that they add to it. It is safe for concurrent use.
+type inspector struct {
+	store worker.Store
+	spec  *tampv1.TableSpec
+
+	mu sync.Mutex
+	// options are the table's, with the columns of every Parquet file so far.
+	options string
+}
+
+func newInspector(store worker.Store, spec *tampv1.TableSpec) *inspector {
+	return &inspector{store: store, spec: spec, options: spec.GetFormatOptions()}
+}
+
+// canInspect is true of the built-in formats.
+func canInspect(spec *tampv1.TableSpec) bool {
+	return spec.GetFormat() == sstable.Name || spec.GetFormat() == parquet.Name
+}
+
+// inspect returns what an object says of itself: its rows and its key range.
+func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tampv1.File, error) {
+	task := worker.NewTask(&tampv1.Lease{Table: i.spec}, i.store, nil)
+	object := &tailCache{object: task.ReaderAt(ctx, &tampv1.File{Path: path, Bytes: uint64(size)}), start: max(0, size-tailBytes)}
+	object.tail = make([]byte, size-object.start)
+	if _, err := object.object.ReadAt(object.tail, object.start); err != nil && size > 0 {
+		return nil, err
+	}
+	var file *tampv1.File
+	var err error
+	if i.spec.Format == parquet.Name {
+		var options string
+		if file, options, err = parquet.Inspect(i.spec, object, size); err == nil {
+			err = i.addColumns(options)
+		}
+	} else {
+		file, err = sstable.Inspect(object, size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file.Path = path
+	return file, nil
+}
+
+// addColumns takes the table's options as one file would leave them.
+func (i *inspector) addColumns(options string) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if options == i.options || options == i.spec.FormatOptions {
+		return nil
+	}
+	all, err := columns.Parse(i.options)
+	if err != nil {
+		return err
+	}
+	added, err := columns.Parse(options)
+	if err != nil {
+		return err
+	}
+	if err := all.Admit(added); err != nil {
+		return fmt.Errorf("it cannot be merged with the other files: %w", err)
+	}
+	i.options = all.String()
+	return nil
+}
+
+// widened returns the table's spec with the columns of all the files.
+func (i *inspector) widened() *tampv1.TableSpec {
+	spec := proto.CloneOf(i.spec)
+	spec.FormatOptions = i.options
+	return spec
+}
+
+// checkDeclared compares what a manifest says of a file with what the file says. A wider range than the real one is harmless.
+func checkDeclared(declared, found *tampv1.File) error {
+	switch {
+	case declared.Rows != found.Rows:
+		return fmt.Errorf("it has %s, not %s", plural(found.Rows, "row"), count(declared.Rows))
+	case bytes.Compare(found.MinKey, declared.MinKey) < 0 || bytes.Compare(found.MaxKey, declared.MaxKey) > 0:
+		return fmt.Errorf(`its keys go from %.80q to %.80q, outside the range that is given, %.80q to %.80q; "tamp import --prefix" can find the ranges itself`,
+			found.MinKey, found.MaxKey, declared.MinKey, declared.MaxKey)
+	}
+	return nil
+}
+
+// A tailCache serves an object's end from memory, since a format makes many small reads there.
+type tailCache struct {
+	object io.ReaderAt
+	start  int64
+	tail   []byte
+}
+
+func (c *tailCache) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, errors.New("the file points to before its start")
+	}
+	if offset < c.start {
+		return c.object.ReadAt(p, offset)
+	}
+	return bytes.NewReader(c.tail).ReadAt(p, offset-c.start)
+}

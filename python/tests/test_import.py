@@ -1,0 +1,74 @@
+"""The command's imports and puts of Parquet files, as the package's readers then see them."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import tamp
+
+Command = Callable[..., str]
+
+
+def create(command: Command, table: str) -> None:
+    assert "ready" in command("table", "create", table, "--format=parquet", '--format-options={"sort_by":["k"]}')
+
+
+def upload(client: tamp.Client, table: str, files: dict[str, pa.Table]) -> None:
+    with client.snapshot(table) as snapshot:
+        for name, rows in files.items():
+            pq.write_table(rows, f"tamp/lake/{table}/{name}", filesystem=snapshot.filesystem)
+
+
+def test_a_folder_is_imported_with_all_its_columns(client: tamp.Client, command: Command, table: str) -> None:
+    create(command, table)
+    old, new = pa.table({"k": [1, 2], "a": ["x", "y"]}), pa.table({"k": [3], "b": [0.5]})
+    upload(client, table, {"day=1/0.parquet": old, "day=2/0.parquet": new})
+    assert "Imported 2 files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    assert "Imported 0 files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    client.append(table, pa.table({"k": [4]}), partition="day=3")
+    with client.snapshot(table) as snapshot:
+        assert [file.partition for file in snapshot.files] == ["day=1", "day=2", "day=3"]
+        got = snapshot.dataset().to_table().to_pydict()
+    assert got == {"k": [1, 2, 3, 4], "a": ["x", "y", None, None], "b": [None, None, 0.5, None]}
+
+
+def test_an_import_refuses_files_that_could_not_be_merged(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    create(command, table)
+    upload(client, table, {"0.parquet": pa.table({"k": ["a", "m"], "v": [1, 2]})})
+    lines = command("import", "--prefix", f"lake/{table}", "--table", table, "--print").splitlines()
+    made = json.loads(lines[2])["files"][0]
+    guessed = {key: made[key] for key in ("path", "bytes", "rows")} | {"min_key_text": "a", "max_key_text": "m"}
+    (tmp_path / "manifest").write_text(json.dumps({"table": table, "files": [guessed]}))
+    assert "outside the range" in command("import", "--dry-run", str(tmp_path / "manifest"))
+    upload(client, table, {"1.parquet": pa.table({"k": ["z"], "v": ["text"]})})
+    assert "cannot be merged with the other files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+
+
+def test_a_put_hides_no_column_of_an_unchecked_import(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    create(command, table)
+    upload(client, table, {"0.parquet": pa.table({"k": [1], "old": ["x"]})})
+    (tmp_path / "manifest").write_text(command("import", "--prefix", f"lake/{table}", "--table", table, "--print"))
+    assert "Imported 1 file" in command("import", "--no-check-store", str(tmp_path / "manifest"))
+    pq.write_table(pa.table({"k": [2]}), tmp_path / "new.parquet")
+    assert "Committed" in command("put", table, str(tmp_path / "new.parquet"))
+    with client.snapshot(table) as snapshot:
+        assert snapshot.dataset().to_table().to_pydict() == {"k": [1, 2], "old": ["x", None]}
+
+
+def test_a_refused_put_fixes_no_columns_type(command: Command, table: str, tmp_path: Path) -> None:
+    create(command, table)
+    text, number, empty = (str(tmp_path / name) for name in ("text", "number", "empty"))
+    pq.write_table(pa.table({"k": [1], "v": ["1"]}), text)
+    pq.write_table(pa.table({"k": [2], "v": [1]}), number)
+    pq.write_table(pa.table({"k": [1], "v": ["1"]}).slice(0, 0), empty)
+    assert "nothing was added" in command("put", table, text, number)
+    assert "1 is next" in command("put", table, text, "--producer=p", "--sequence=2")
+    assert "Committed 0 rows" in command("put", table, empty, "--producer=p", "--sequence=1")
+    assert "Committed 1 row" in command("put", table, number, "--producer=p", "--sequence=2")
