@@ -1,7 +1,19 @@
 """Appends Arrow tables to Tamp's Parquet tables, and reads pinned snapshots of them. See docs/python.md."""
 
-from ._client import Appended, Client
+from ._client import Client
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
+from ._flush import Append, Appended, FlushError
 from ._snapshot import File, Snapshot
 
-__all__ = ["Appended", "BadDataError", "Client", "Error", "File", "NoVerdictError", "RefusedError", "Snapshot"]
+__all__ = [
+    "Append",
+    "Appended",
+    "BadDataError",
+    "Client",
+    "Error",
+    "File",
+    "FlushError",
+    "NoVerdictError",
+    "RefusedError",
+    "Snapshot",
+]

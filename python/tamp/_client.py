@@ -1,8 +1,7 @@
 import base64
-import contextlib
 import os
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Self
 from urllib.parse import quote, urlencode
 
@@ -11,7 +10,8 @@ import pyarrow.parquet as pq
 
 from ._columns import Columns, admit, columns_in, columns_of, schema_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
-from ._lease import Lease
+from ._flush import Append, Appended, FlushError, flush
+from ._lease import Grant, Lease
 from ._marks import has_categories_in_data
 from ._nodes import Message, Nodes
 from ._options import Options
@@ -22,18 +22,6 @@ from ._store import Store, Stores, checksum
 
 # Those of "tamp up".
 _DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
-_MAX_LEASES = 3
-
-
-@dataclass(frozen=True)
-class Appended:
-    """version is the first that has the rows. It is None for a duplicate, which added nothing."""
-
-    version: int | None
-
-    @property
-    def duplicate(self) -> bool:
-        return self.version is None
 
 
 class Client:
@@ -139,35 +127,33 @@ class Client:
 
         With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
         """
-        if bool(producer) != bool(sequence):
-            raise ValueError("give a producer and a sequence from 1 together")
-        rows = as_table(rows)
-        # A producer's empty batch uses up its number, so that the next can follow.
-        if not rows.num_rows and not producer:
-            raise BadDataError("there are no rows to append")
-        for _ in range(_MAX_LEASES):
-            try:
-                lease = Lease(self._nodes, _path(table) + "/ingests")
-            except NoVerdictError as error:
-                raise Error(f"nothing was added: {error}") from None
-            with contextlib.closing(lease):
-                cell = {"partition": partition, "window": window}
-                runs = [cell | {"files": self._upload(lease, rows)}] if rows.num_rows else []
-                verdict = self._commit(lease, {"runs": runs, "producer": producer, "sequence": sequence})
-            match verdict["kind"].removeprefix("VERDICT_KIND_"):
-                case "COMMITTED" | "ALREADY_COMMITTED":
-                    return Appended(int(verdict["version"]))
-                case "DUPLICATE":
-                    return Appended(None)
-                case "LATE":
-                    continue  # That lease can never commit, so another cannot double the rows.
-                case "INVALID":
-                    raise RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
-                case _:
-                    raise _no_verdict("the cluster no longer remembers the lease", producer)
-        raise Error(f'nothing was added: {_MAX_LEASES} leases in a row ended before their commit. See "tamp status"')
+        append = Append(table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
+        [outcome] = flush(self._nodes, self._write, [replace(append, rows=as_table(rows))])
+        if isinstance(outcome, Error):
+            raise outcome
+        return outcome
 
-    def _upload(self, lease: Lease, rows: pa.Table) -> list[Message]:
+    def flush(self, appends: Iterable[Append]) -> list[Appended]:
+        """Makes many appends at once, as a writer does that has rows for hundreds of tables.
+
+        It is no transaction: one append that fails holds up no other. A FlushError then has each one's outcome.
+        """
+        parts = [replace(append, rows=as_table(append.rows)) for append in appends]
+        numbered = [(part.table, part.producer) for part in parts if part.producer]
+        if len(set(numbered)) < len(numbered):
+            raise ValueError("a flush commits in any order, so give each producer one append for each table")
+        outcomes = flush(self._nodes, self._write, parts)
+        appended = [outcome for outcome in outcomes if isinstance(outcome, Appended)]
+        if len(appended) < len(outcomes):
+            raise FlushError(outcomes)
+        return appended
+
+    def _write(self, lease: Grant, append: Append) -> list[Message]:
+        if not append.rows.num_rows:
+            return []
+        return [{"partition": append.partition, "window": append.window, "files": self._upload(lease, append.rows)}]
+
+    def _upload(self, lease: Grant, rows: pa.Table) -> list[Message]:
         spec = lease.granted["table"]
         declared = Options.of_table(spec)
         rows = fit_nulls(rows, declared.columns)
@@ -193,15 +179,6 @@ class Client:
         except NoVerdictError as error:
             raise Error(f"nothing was added: {error}") from None
         return files
-
-    def _commit(self, lease: Lease, result: Message) -> Message:
-        try:
-            verdict = self._nodes.call("POST", "/v1/commit", result | {"token": lease.granted["token"]})
-        except NoVerdictError as error:
-            raise _no_verdict(str(error), result["producer"]) from None
-        if verdict["kind"] != "VERDICT_KIND_INVALID":
-            lease.forget()
-        return verdict
 
     def snapshot(
         self,
@@ -251,11 +228,6 @@ def _columns_of_files(files: Sequence[File], store: Store) -> Columns:
         except (BadDataError, OSError, pa.ArrowInvalid) as error:
             raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
     return columns
-
-
-def _no_verdict(cause: str, producer: str) -> NoVerdictError:
-    step = "Repeat the append" if producer else "Look for them before you repeat it; with a producer, a repeat is safe"
-    return NoVerdictError(f"the rows may or may not have been added: {cause}. {step}")
 
 
 def _path(table: str) -> str:

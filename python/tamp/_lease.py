@@ -8,12 +8,19 @@ from ._nodes import Message, Nodes
 _RELEASE_TIMEOUT = 2.0
 
 
-class Lease:
-    """An ingest or a pin, renewed until it is closed. Only the cluster's word ends it: an outage does not."""
+class Grant:
+    """A lease as it was granted, and the count of its holder's progress."""
+
+    def __init__(self, granted: Message) -> None:
+        self.granted = granted
+        self.progress = 0
+
+
+class Lease(Grant):
+    """A pin, renewed until it is closed. Only the cluster's word ends it: an outage does not."""
 
     def __init__(self, nodes: Nodes, path: str) -> None:
-        self.granted: Message = nodes.call("POST", path)
-        self.progress = 0
+        super().__init__(nodes.call("POST", path))
         # Why the cluster closed the lease, once it has.
         self.lost: str | None = None
         self._nodes = nodes
@@ -39,12 +46,8 @@ class Lease:
                 return
             wait = duration / 3
 
-    def forget(self) -> None:
-        """Stops renewing a lease that a verdict has closed."""
-        self._closed.set()
-
     def close(self) -> None:
         if not self.closed:
-            self.forget()
+            self._closed.set()
             with contextlib.suppress(Error):
                 self._nodes.call("POST", "/v1/release", {"token": self.granted["token"]}, timeout=_RELEASE_TIMEOUT)

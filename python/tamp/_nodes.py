@@ -49,7 +49,7 @@ class Nodes:
         if ca and not credential:
             raise ValueError("ca is for a secured cluster, which also needs a credential")
         self._addresses = list(addresses)
-        self._timeout = timeout
+        self.timeout = timeout
         self._headers = {"Content-Type": "application/json"}
         self._tls = None
         if credential:
@@ -77,7 +77,7 @@ class Nodes:
     ) -> list[Message]:
         """Asks one node after another, until one gives a whole answer."""
         payload = None if body is None else json.dumps(body).encode()
-        deadline = time.monotonic() + (timeout or self._timeout)
+        deadline = time.monotonic() + (timeout or self.timeout)
         at, failures = self._preferred, 0
         troubles: dict[str, str] = {}
         while (left := deadline - time.monotonic()) > 0:
@@ -90,7 +90,7 @@ class Nodes:
                 answer = self._ask(address, method, path, payload, patience, self._cluster)
             except Error as error:
                 # A refusal of a repeated commit says nothing about the earlier tries.
-                if failures and path == "/v1/commit":
+                if failures and path == "/v1/batch":
                     raise NoVerdictError(f"one node gave no answer, and the next: {error}") from error
                 raise
             except _TryAgainError as trouble:

@@ -126,7 +126,7 @@ def test_a_lost_answer_is_no_verdict(
     def lossy(nodes: _nodes.Nodes, address: str, method: str, path: str, *rest: Any) -> list[_nodes.Message]:
         nonlocal commits
         answer = ask(nodes, address, method, path, *rest)
-        if path == "/v1/commit" and (commits := commits + 1) <= lost:
+        if b'"commit"' in (rest[0] or b"") and (commits := commits + 1) <= lost:
             raise _nodes._TryAgainError("lost")
         return answer
 
@@ -157,7 +157,7 @@ def test_a_late_append_takes_another_lease(client: tamp.Client, events: str, mon
 
     def expire_once(self: tamp.Client, lease: Any, rows: pa.Table) -> list[_nodes.Message]:
         monkeypatch.undo()
-        lease.close()
+        self._nodes.call("POST", "/v1/release", {"token": lease.granted["token"]})
         return upload(self, lease, rows)
 
     monkeypatch.setattr(tamp.Client, "_upload", expire_once)
@@ -288,3 +288,25 @@ def test_another_cluster_refuses_a_client(table: str) -> None:
         client._nodes._cluster = 0xAB
         with pytest.raises(tamp.NoVerdictError, match="not in the client's cluster"):
             client.sequence(table, "p")
+
+
+def test_each_append_of_a_flush_has_its_own_outcome(client: tamp.Client, table: str) -> None:
+    names = [f"{table}-{i}" for i in range(20)]
+    for name in names:
+        client.create_table(name, ROWS.schema, sort_by=["k"])
+    appends = [tamp.Append(name, ROWS, producer="p", sequence=1) for name in names]
+    assert client.flush(appends[:10]) == [tamp.Appended(1)] * 10
+
+    bad = [
+        tamp.Append("absent", ROWS),
+        tamp.Append(names[0], pa.table({"k": ["text"]})),
+        tamp.Append(names[0], ROWS, producer="q", sequence=5),
+    ]
+    with pytest.raises(tamp.FlushError, match="3 of 23") as failure:
+        client.flush(bad + appends)
+    outcomes = failure.value.outcomes
+    assert [type(outcome) for outcome in outcomes[:3]] == [tamp.RefusedError, tamp.BadDataError, tamp.RefusedError]
+    assert outcomes[3:] == [tamp.Appended(None)] * 10 + [tamp.Appended(1)] * 10
+    assert [count(client, name) for name in names] == [2] * 20
+    with pytest.raises(ValueError, match="any order"):
+        client.flush(appends[:1] * 2)

@@ -1,0 +1,217 @@
+"""Appends to many tables, with one call for all the leases and one for all the commits."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import KW_ONLY, dataclass
+
+import pyarrow as pa
+
+from ._errors import BadDataError, Error, NoVerdictError, RefusedError
+from ._lease import Grant
+from ._nodes import Message, Nodes
+
+_MAX_LEASES = 3
+# A larger flush takes several rounds, so that no request nears the node's limit on size.
+_APPENDS_PER_ROUND = 1000
+_UPLOAD_THREADS = 8
+_RELEASE_TIMEOUT = 2.0
+
+
+@dataclass(frozen=True)
+class Append:
+    """One part of a flush. The fields are the arguments of Client.append."""
+
+    table: str
+    rows: pa.Table
+    _: KW_ONLY
+    producer: str = ""
+    sequence: int = 0
+    partition: str = ""
+    window: int = 0
+
+    def __post_init__(self) -> None:
+        if bool(self.producer) != bool(self.sequence):
+            raise ValueError("give a producer and a sequence from 1 together")
+
+
+@dataclass(frozen=True)
+class Appended:
+    """version is the first that has the rows. It is None for a duplicate, which added nothing."""
+
+    version: int | None
+
+    @property
+    def duplicate(self) -> bool:
+        return self.version is None
+
+
+class FlushError(Error):
+    """Some parts of a flush failed. outcomes has an Appended or an Error for each part, in order."""
+
+    def __init__(self, outcomes: Sequence[Appended | Error]) -> None:
+        super().__init__(outcomes)
+        self.outcomes = list(outcomes)
+
+    def __str__(self) -> str:
+        failed = [(i, outcome) for i, outcome in enumerate(self.outcomes) if isinstance(outcome, Error)]
+        return f"{len(failed)} of {len(self.outcomes)} appends failed. The first is part {failed[0][0]}: {failed[0][1]}"
+
+
+# Uploads an append's rows under a lease, and returns the runs to commit.
+Writer = Callable[[Grant, Append], list[Message]]
+
+
+@dataclass
+class _Part:
+    append: Append
+    outcome: Appended | Error | None = None
+    leases: int = 0
+
+
+def flush(nodes: Nodes, write: Writer, appends: Sequence[Append]) -> list[Appended | Error]:
+    """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
+    parts = [_Part(append) for append in appends]
+    patient_until = time.monotonic() + nodes.timeout
+    while pending := [part for part in parts if part.outcome is None]:
+        pause = 0.0
+        for start in range(0, len(pending), _APPENDS_PER_ROUND):
+            leased, wait = _begin(nodes, pending[start : start + _APPENDS_PER_ROUND], patient_until)
+            pause = max(pause, wait)
+            if leased:
+                with _holding(nodes, {lease for _, lease in leased}) as held:
+                    _commit(nodes, _upload(write, leased), held)
+        time.sleep(pause)
+    return [part.outcome for part in parts if part.outcome]
+
+
+def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:
+    calls = [{kind: request} for request in requests]
+    answers: list[Message] = nodes.call("POST", "/v1/batch", {"calls": calls}, timeout)["answers"]
+    return answers
+
+
+def _begin(nodes: Nodes, parts: Sequence[_Part], patient_until: float) -> tuple[list[tuple[_Part, Grant]], float]:
+    """Returns the parts that got a lease, and how long the throttled ones should wait."""
+    try:
+        answers = _batch(nodes, "begin_ingest", [{"table": part.append.table} for part in parts])
+    except Error as error:
+        for part in parts:
+            part.outcome = Error(f"nothing was added: {error}") if isinstance(error, NoVerdictError) else error
+        return [], 0
+    leased, wait = [], 0.0
+    for part, answer in zip(parts, answers, strict=True):
+        if not (refusal := answer.get("refusal")):
+            part.leases += 1
+            leased.append((part, Grant(answer["lease"])))
+        elif refusal["code"] == "REFUSAL_CODE_THROTTLED" and time.monotonic() < patient_until:
+            wait = max(wait, int(refusal["retry_after_ms"]) / 1000)
+        else:
+            part.outcome = _refused(refusal)
+    return leased, wait
+
+
+@contextlib.contextmanager
+def _holding(nodes: Nodes, held: set[Grant]) -> Iterator[set[Grant]]:
+    """Renews the leases together. Those that are still in the set at the end are released."""
+    leases = list(held)
+    duration = min(int(lease.granted["duration_ms"]) for lease in leases) / 1000
+    over = threading.Event()
+
+    def renew() -> None:
+        wait = duration / 3
+        while not over.wait(wait):
+            requests = [{"token": lease.granted["token"], "progress": progress()} for lease in leases]
+            try:
+                _batch(nodes, "renew", requests, duration)
+                wait = duration / 3
+            except Error:
+                wait = duration / 30
+
+    def progress() -> int:
+        """A part that waits for its turn to upload is not stuck while others move."""
+        return sum(lease.progress for lease in leases)
+
+    threading.Thread(target=renew, name="tamp-lease", daemon=True).start()
+    try:
+        yield held
+    finally:
+        over.set()
+        if held:
+            with contextlib.suppress(Error):
+                _batch(nodes, "release", [{"token": lease.granted["token"]} for lease in held], _RELEASE_TIMEOUT)
+
+
+def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[_Part, Grant, list[Message]]]:
+    def upload(pair: tuple[_Part, Grant]) -> tuple[_Part, Grant, list[Message]]:
+        part, lease = pair
+        runs = []
+        try:
+            runs = write(lease, part.append)
+            # A producer's empty batch uses up its number, so that the next can follow.
+            if not runs and not part.append.producer:
+                part.outcome = BadDataError("there are no rows to append")
+        except Error as error:
+            part.outcome = error
+        return part, lease, runs
+
+    if len(leased) == 1:
+        written = [upload(leased[0])]
+    else:
+        with ThreadPoolExecutor(_UPLOAD_THREADS, "tamp-upload") as pool:
+            written = list(pool.map(upload, leased))
+    return [(part, lease, runs) for part, lease, runs in written if part.outcome is None]
+
+
+def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]], held: set[Grant]) -> None:
+    if not written:
+        return
+    requests = [
+        {"token": lease.granted["token"], "runs": runs, "producer": p.append.producer, "sequence": p.append.sequence}
+        for p, lease, runs in written
+    ]
+    try:
+        answers = _batch(nodes, "commit", requests)
+    except Error as error:
+        for part, _, _ in written:
+            part.outcome = _no_verdict(str(error), part) if isinstance(error, NoVerdictError) else error
+        return
+    for (part, lease, _), answer in zip(written, answers, strict=True):
+        part.outcome = _outcome(part, answer)
+        if not isinstance(part.outcome, RefusedError):
+            held.discard(lease)
+
+
+def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
+    """Returns None if the part should try again."""
+    if refusal := answer.get("refusal"):
+        return _refused(refusal)
+    verdict = answer["verdict"]
+    match verdict["kind"].removeprefix("VERDICT_KIND_"):
+        case "COMMITTED" | "ALREADY_COMMITTED":
+            return Appended(int(verdict["version"]))
+        case "DUPLICATE":
+            return Appended(None)
+        case "LATE" if part.leases < _MAX_LEASES:
+            return None  # That lease can never commit, so another cannot double the rows.
+        case "LATE":
+            return Error(
+                f'nothing was added: {_MAX_LEASES} leases in a row ended before their commit. See "tamp status"'
+            )
+        case "INVALID":
+            return RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
+        case _:
+            return _no_verdict("the cluster no longer remembers the lease", part)
+
+
+def _refused(refusal: Message) -> RefusedError:
+    return RefusedError(refusal["code"].removeprefix("REFUSAL_CODE_"), refusal["reason"])
+
+
+def _no_verdict(cause: str, part: _Part) -> NoVerdictError:
+    step = "Repeat the append"
+    if not part.append.producer:
+        step = "Look for them before you repeat it; with a producer, a repeat is safe"
+    return NoVerdictError(f"the rows may or may not have been added: {cause}. {step}")
