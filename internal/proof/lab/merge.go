@@ -65,6 +65,7 @@ type mergeReport struct {
 	OutputMB        float64 `json:"output_mb"`
 	OutputFiles     int     `json:"output_files"`
 	Rows            uint64  `json:"rows"`
+	FirstJobCPUS    float64 `json:"first_job_cpu_s"`
 	WorkerCPUS      float64 `json:"worker_cpu_s"`
 	MBPerCoreS      float64 `json:"mb_per_core_s"`
 	RowsPerCoreS    float64 `json:"rows_per_core_s"`
@@ -94,48 +95,52 @@ func runMerge(ctx context.Context, b *bench) error {
 		return err
 	}
 	defer meter.close()
-	m := &mergeRun{bench: b, store: store}
-	inputs, err := m.upload(ctx)
-	if err != nil {
-		return err
-	}
-	defer m.ingest.Close()
 	worker, err := startLoneWorker(ctx, b.cluster)
 	if err != nil {
 		return err
 	}
 	defer worker.stop()
 
-	b.sayf("merging")
-	cpuBefore, _, err := worker.usage()
-	if err != nil {
-		return err
+	// A worker reads its first job's outputs back, and later only a sample. So the same merge is done twice.
+	var m *mergeRun
+	var inputs, outputs []*tampv1.Run
+	var used usage
+	var cpu [2]time.Duration
+	var peak uint64
+	for round := range cpu {
+		m, b.tally = &mergeRun{bench: b, store: store}, newTally()
+		if inputs, err = m.upload(ctx, round); err != nil {
+			return err
+		}
+		b.sayf("merging")
+		before, _, err := worker.usage()
+		if err != nil {
+			return err
+		}
+		meter.count(inputs[0].GetFiles()[0].GetPath())
+		used, err = b.cluster.usageDuring(ctx, func() (err error) {
+			outputs, err = m.commitAndAwait(ctx, inputs)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, worker.stop())
+		}
+		if cpu[round], peak, err = worker.usage(); err != nil {
+			return err
+		}
+		cpu[round] -= before
 	}
-	meter.count(inputs[0].GetFiles()[0].GetPath())
-	var outputs []*tampv1.Run
-	used, err := b.cluster.usageDuring(ctx, func() (err error) {
-		outputs, err = m.commitAndAwait(ctx, inputs)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("%w\n%s", err, worker.stop())
-	}
-	cpu, peak, err := worker.usage()
-	if err != nil {
-		return err
-	}
-	cpu -= cpuBefore
 	in, out := bytesOf(inputs), bytesOf(outputs)
 	r := &mergeReport{
 		Format: m.format.Name(), InputMB: ratio(in, 1e6), OutputMB: ratio(out, 1e6), OutputFiles: int(contentsOf(outputs).Files), Rows: contentsOf(inputs).Rows,
-		WorkerCPUS: round(cpu.Seconds()), WorkerPeakMiB: peak >> 20, Requests: meter.requests.Load(), FetchedPerInput: ratio(meter.fetched.Load(), in),
+		FirstJobCPUS: round(cpu[0].Seconds()), WorkerCPUS: round(cpu[1].Seconds()), WorkerPeakMiB: peak >> 20, Requests: meter.requests.Load(), FetchedPerInput: ratio(meter.fetched.Load(), in),
 	}
-	r.MBPerCoreS, r.RowsPerCoreS = ratio(r.InputMB, cpu.Seconds()), ratio(r.Rows, cpu.Seconds())
+	r.MBPerCoreS, r.RowsPerCoreS = ratio(r.InputMB, cpu[1].Seconds()), ratio(r.Rows, cpu[1].Seconds())
 	b.tally.jobs.Add(1)
 	b.tally.inputs.Add(uint64(len(inputs)))
 	b.tally.retired.Add(uint64(max(len(inputs)-r.OutputFiles, 0)))
 	b.tally.mergedBytes.Add(out)
-	b.fillReport(timed{usage: used, workerCPU: cpu})
+	b.fillReport(timed{usage: used, workerCPU: cpu[1]})
 	b.report.mergeReport, b.report.Slots, b.report.Workers, b.report.WorkerProcesses = r, 1, 1, 1
 
 	b.sayf("checking every row")
@@ -143,9 +148,9 @@ func runMerge(ctx context.Context, b *bench) error {
 }
 
 // upload makes the table, and stores its inputs under one ingest's lease.
-func (m *mergeRun) upload(ctx context.Context) (runs []*tampv1.Run, err error) {
+func (m *mergeRun) upload(ctx context.Context, round int) (runs []*tampv1.Run, err error) {
 	c, count := m.cluster.client(0), m.fanIn
-	m.format, m.spec = sstable.Format, &tampv1.TableSpec{Name: m.name + "-merged"}
+	m.format, m.spec = sstable.Format, &tampv1.TableSpec{Name: fmt.Sprintf("%s-merged%d", m.name, round)}
 	var names []string
 	if m.merge.inputs != "" {
 		if names, _ = filepath.Glob(filepath.Join(m.merge.inputs, "*.parquet")); len(names) < 2 {

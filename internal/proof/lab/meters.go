@@ -60,8 +60,12 @@ func meterStore(ctx context.Context, c *client.Client, store *tampv1.Store, dela
 	return m, nil
 }
 
-// count begins with the objects that share a folder with this one.
-func (m *storeMeter) count(object string) { m.folder.Store(new(path.Dir(object) + "/")) }
+// count starts again, with the objects that share a folder with this one.
+func (m *storeMeter) count(object string) {
+	m.folder.Store(new(path.Dir(object) + "/"))
+	m.requests.Store(0)
+	m.fetched.Store(0)
+}
 
 func (m *storeMeter) close() { m.server.Close() }
 
