@@ -1,5 +1,9 @@
 // Package codec is gRPC's protobuf codec with generated marshalling in place of reflection.
 // The bytes on the wire are the same.
+//
+// The messages that carry files are decoded by hand, because the generated code makes about ten objects for each
+// file. The hand decoders know only the common fields, and give any other to the generated code, so a new field needs
+// no change here. A fuzz test holds them to the generated code's results. journal/listings-without-messages.md has the gain.
 package codec
 
 import (

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // MaxParts is the most fields of any depth that are messages or repeated strings in one request. An empty one
@@ -18,19 +20,38 @@ type Server struct{ Codec }
 
 // Unmarshal implements encoding.CodecV2.
 func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
-	if m, ok := v.(proto.Message); ok && data.Len() > 2*MaxParts {
-		// Members are trusted, and their messages are in another package.
-		if of := m.ProtoReflect().Descriptor(); of.ParentFile().Package() == "tamp.v1" {
-			buf := data.MaterializeToBuffer(buffers)
-			defer buf.Free()
-			if parts, ok := countParts(buf.ReadOnlyData(), of); !ok {
-				return fmt.Errorf("the request is not a valid %s", of.Name())
-			} else if parts > MaxParts {
-				return fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
-			}
+	if r, ok := v.(*Request); ok {
+		r.encoded = grow(r.encoded[:0], data.Len())
+		data.CopyTo(r.encoded)
+		return checkParts(data, (*tampv1.SessionRequest)(nil))
+	}
+	if m, ok := v.(proto.Message); ok {
+		if err := checkParts(data, m); err != nil {
+			return err
 		}
 	}
 	return s.Codec.Unmarshal(data, v)
+}
+
+func checkParts(data mem.BufferSlice, m proto.Message) error {
+	if data.Len() <= 2*MaxParts {
+		return nil
+	}
+	// Members are trusted, and their messages are in another package.
+	of := m.ProtoReflect().Descriptor()
+	if of.ParentFile().Package() != "tamp.v1" {
+		return nil
+	}
+	buf := data.MaterializeToBuffer(buffers)
+	defer buf.Free()
+	parts, ok := countParts(buf.ReadOnlyData(), of)
+	if !ok {
+		return fmt.Errorf("the request is not a valid %s", of.Name())
+	}
+	if parts > MaxParts {
+		return fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
+	}
+	return nil
 }
 
 // countParts reports false for bytes that it cannot read, of which the generated decoder might make more.

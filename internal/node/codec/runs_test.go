@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -16,7 +17,7 @@ func listingOf(runs, files int) *tampv1.Listing {
 		run := &tampv1.Run{Partition: "p", Window: int64(i - 1), Position: uint64(i + 1), Build: "b"}
 		for k := range files {
 			key := fmt.Appendf(nil, "%016d", i*files+k)
-			run.Files = append(run.Files, &tampv1.File{Path: "tamp/00000001/64/" + string(key), Bytes: 1 << 20, Rows: 9, MinKey: key, MaxKey: key[1:], Digest: new(uint64(k)), Blob: key[:k%3]})
+			run.Files = append(run.Files, &tampv1.File{Path: "tamp/00000001/64/" + string(key), Bytes: 1 << 20, Rows: 9, MinKey: key, MaxKey: key[1:], Digest: new(uint64(k)), Blob: key[:k%3], Checksum: new(uint32(k)), Tombstones: new(uint64(k))})
 		}
 		m.Runs = append(m.Runs, run)
 	}
@@ -70,5 +71,66 @@ func TestAppendingToADecodedListingChangesNothingElse(t *testing.T) {
 	}
 	if !proto.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func FuzzARequestDecodesAsTheGeneratedCodeHasIt(f *testing.F) {
+	commit := func(id uint64, runs, files int) *tampv1.Call {
+		request := &tampv1.CommitRequest{Token: &tampv1.Token{Counter: id}, Runs: listingOf(runs, files).Runs}
+		if runs == 1 {
+			request.Producer, request.Sequence, request.Drops = "p", 3, &tampv1.Drops{Overwritten: 1}
+		}
+		return &tampv1.Call{Id: id, Request: &tampv1.Call_Commit{Commit: request}}
+	}
+	poll := &tampv1.Call{Id: 9, Request: &tampv1.Call_Poll{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}}
+	f.Add(marshal(f, &tampv1.SessionRequest{Session: 5, Calls: []*tampv1.Call{commit(1, 1, 1), commit(2, 7, 3), poll, commit(3, 0, 0), commit(4, 2, 0), {}}}))
+	f.Add(AppendCall(nil, 7, append(AppendCommit(nil, commit(1, 1, 1).GetCommit()), marshal(f, commit(2, 2, 2))...))) // Two commits merge into one.
+	var reused Request
+	f.Fuzz(func(t *testing.T, b []byte) {
+		got, want := &tampv1.SessionRequest{}, &tampv1.SessionRequest{}
+		err := Server{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, &reused)
+		if err == nil {
+			got.Session, err = reused.Each(func(call *tampv1.Call, _ int) error {
+				got.Calls = append(got.Calls, proto.CloneOf(call))
+				return nil
+			})
+		}
+		if proto.Unmarshal(b, &tampv1.SessionRequest{}) != nil {
+			return // The generated code accepts some of these. None may panic.
+		}
+		wantErr := want.UnmarshalVT(b)
+		want.ProtoReflect().SetUnknown(nil)
+		if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+			t.Fatalf("got %v (%v), want %v (%v)", got, err, want, wantErr)
+		}
+	})
+}
+
+func BenchmarkDecode(b *testing.B) {
+	const files = 1000
+	request := &tampv1.SessionRequest{}
+	for _, run := range listingOf(files, 1).Runs {
+		commit := &tampv1.CommitRequest{Token: &tampv1.Token{Counter: 1 << 30, TableId: 64}, Runs: []*tampv1.Run{run}}
+		request.Calls = append(request.Calls, &tampv1.Call{Id: 1 << 20, Request: &tampv1.Call_Commit{Commit: commit}})
+	}
+	listing, commits := marshal(b, listingOf(files, 1)), &Request{encoded: marshal(b, request)}
+	for name, decode := range map[string]func() error{
+		"listing/generated": func() error { return new(tampv1.Listing).UnmarshalVT(listing) },
+		"listing/by hand":   func() error { return unmarshal(bytes.Clone(listing), new(tampv1.Listing)) },
+		"commits/generated": func() error { return new(tampv1.SessionRequest).UnmarshalVT(commits.encoded) },
+		"commits/by hand": func() error {
+			_, err := commits.Each(func(*tampv1.Call, int) error { return nil })
+			return err
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := decode(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/files, "ns/file")
+		})
 	}
 }

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -29,4 +30,43 @@ func AppendCall(request []byte, id uint64, call []byte) []byte {
 	size := 1 + protowire.SizeVarint(id) + len(call)
 	request = binary.AppendUvarint(append(request, tagRequestCalls), uint64(size))
 	return append(binary.AppendUvarint(append(request, tagCallID), id), call...)
+}
+
+// decodeResponse makes all the answers, and their verdicts, in one block.
+func decodeResponse(b []byte, m *tampv1.SessionResponse) error {
+	const answers = 1<<3 | delimited
+	block := make([]wholeAnswer, count(b, answers))
+	m.Answers = slices.Grow(m.Answers, len(block))
+	s := scanner{message: b}
+	for s.next() {
+		if s.tag != answers {
+			s.err = m.UnmarshalVT(s.field())
+			continue
+		}
+		s.err = block[0].decode(s.bytes())
+		m.Answers, block = append(m.Answers, &block[0].Answer), block[1:]
+	}
+	return s.err
+}
+
+type wholeAnswer struct {
+	tampv1.Answer
+	verdict tampv1.Verdict
+}
+
+func (a *wholeAnswer) decode(b []byte) error {
+	s := scanner{message: b}
+	for s.next() {
+		switch s.tag {
+		case 1<<3 | varint:
+			a.Id = s.number
+		case 2<<3 | delimited:
+			s.err = decodeLease(s.bytes(), made(&a.Lease))
+		case 3<<3 | delimited:
+			a.Verdict, s.err = &a.verdict, a.verdict.UnmarshalVT(s.bytes())
+		default:
+			s.err = a.UnmarshalVT(s.field())
+		}
+	}
+	return s.err
 }
