@@ -119,7 +119,7 @@ func (c *child) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.store = store
+	c.store = directStore{store}
 	if c.client, err = c.history.connect(rotated(c.Plan.Addresses, c.Index)); err != nil {
 		return err
 	}

@@ -97,6 +97,9 @@ func recordedRow(row *format.Row) *check.Row {
 	return &check.Row{Key: append([]byte(nil), row.Key...), Value: xxhash.Sum64(row.Value), Tombstone: row.Deleted}
 }
 
+// A directStore does not follow a lease to the store that it names, which is the tap. Only coordinators go through that.
+type directStore struct{ worker.Store }
+
 // A recordedStore notes each put, and each read that finds no object.
 type recordedStore struct {
 	worker.Store

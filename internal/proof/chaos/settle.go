@@ -58,6 +58,9 @@ func (r *run) settle(ctx context.Context) error {
 	if _, err := r.cluster.awaitWhole(ctx); err != nil {
 		return err
 	}
+	if err := r.finishSideTables(ctx); err != nil {
+		return err
+	}
 	if err := await(ctx, settleTime, 250*time.Millisecond, 9, "backlog left", r.backlogLeft); err != nil {
 		return err
 	}

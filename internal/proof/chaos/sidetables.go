@@ -103,14 +103,22 @@ func (t *sideTable) work(ctx, loading context.Context) error {
 	}
 	// A table that could never be written would show nothing, and so pass.
 	if t.commits == 0 {
-		if err := await(ctx, patience, t.rest, 0, "side table not written", t.stepUntilWritten); err != nil {
+		return await(ctx, patience, t.rest, 0, "side table not written", t.stepUntilWritten)
+	}
+	return nil
+}
+
+// finishSideTables comes after the last fault, so that no fault undoes it.
+func (r *run) finishSideTables(ctx context.Context) error {
+	for _, t := range r.sideTables {
+		if t.finish == nil {
+			continue
+		}
+		if err := await(ctx, settleTime, time.Second, 0, "table not mended", func(ctx context.Context) error { return t.finish(t, ctx) }); err != nil {
 			return err
 		}
 	}
-	if t.finish == nil {
-		return nil
-	}
-	return await(ctx, settleTime, time.Second, 0, "table not mended", func(ctx context.Context) error { return t.finish(t, ctx) })
+	return nil
 }
 
 func (t *sideTable) stepUntilWritten(ctx context.Context) error {
@@ -163,7 +171,7 @@ func (t *sideTable) ingest(ctx context.Context, window int64, upload func(*clien
 
 func (t *sideTable) write(ctx context.Context, store worker.Store, window int64, rows []format.Row) error {
 	return t.ingest(ctx, window, func(ingest *client.Ingest) ([]*tampv1.File, error) {
-		return t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, store, ingest), rows)
+		return t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{store}, ingest), rows)
 	})
 }
 
