@@ -1,6 +1,6 @@
 # Knowing the store for the cluster's own
 
-**Decision, which stands.** Each shard writes a logged, empty stamp to the store every 30 s and after each backup, and lists its stamps before it deletes anything.
+**Decision, which stands.** Each shard writes a logged, empty stamp to the store every 30 s, and lists its stamps before it deletes anything.
 Exports and revocations are objects too. A backup in the store holds its files whether or not the catalog knows it.
 
 ## The problem
@@ -26,6 +26,7 @@ Only the last was built, so the others have no figures.
 
 - **Stamps are periodic.** The first plan stamped only before deleting. An idle original would then never stamp, and its copy would win. Shards without a table write none.
 - **The folder is listed again after the write.** Otherwise a store that took the address between the check and the write would hold the last stamp, and the real one would look rolled back.
+- **A backup waits for a stamp.** At first the stamp followed the acknowledgement. The simulator rolled the store back between the two in 1 seed of 3,000, and the backup then looked deleted.
 - **An override does not simply start afresh.** It needs some stamp at least as late as its own last. Otherwise an override beside an unmounted store would find no exports, and go on.
 - **Records are read only after a loss of history.** Read all the time, a stale record from a rolled-back store would close a table to writers.
 

@@ -142,11 +142,8 @@ type Stamps struct {
 	Written *Stamp `protobuf:"bytes,3,opt,name=written,proto3" json:"written,omitempty"`
 	// The next one, which may or may not be in the store.
 	Named *Stamp `protobuf:"bytes,4,opt,name=named,proto3" json:"named,omitempty"`
-	// The newest complete backup that the shard knew of when each of the two was named.
-	WrittenAfterBackup uint64 `protobuf:"varint,5,opt,name=written_after_backup,json=writtenAfterBackup,proto3" json:"written_after_backup,omitempty"`
-	NamedAfterBackup   uint64 `protobuf:"varint,6,opt,name=named_after_backup,json=namedAfterBackup,proto3" json:"named_after_backup,omitempty"`
 	// Why the store is not taken for the shard's own. It is only for operators.
-	Trouble       string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble       string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,20 +204,6 @@ func (x *Stamps) GetNamed() *Stamp {
 		return x.Named
 	}
 	return nil
-}
-
-func (x *Stamps) GetWrittenAfterBackup() uint64 {
-	if x != nil {
-		return x.WrittenAfterBackup
-	}
-	return 0
-}
-
-func (x *Stamps) GetNamedAfterBackup() uint64 {
-	if x != nil {
-		return x.NamedAfterBackup
-	}
-	return 0
 }
 
 func (x *Stamps) GetTrouble() string {
@@ -332,15 +315,13 @@ const file_internal_wire_stamp_proto_rawDesc = "" +
 	"\x19internal/wire/stamp.proto\x12\ttamp.wire\"9\n" +
 	"\x05Stamp\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
-	"\x06random\x18\x02 \x01(\x06R\x06random\"\x9f\x02\n" +
+	"\x06random\x18\x02 \x01(\x06R\x06random\"\xbf\x01\n" +
 	"\x06Stamps\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12%\n" +
 	"\x0estore_accepted\x18\x02 \x01(\x04R\rstoreAccepted\x12*\n" +
 	"\awritten\x18\x03 \x01(\v2\x10.tamp.wire.StampR\awritten\x12&\n" +
-	"\x05named\x18\x04 \x01(\v2\x10.tamp.wire.StampR\x05named\x120\n" +
-	"\x14written_after_backup\x18\x05 \x01(\x04R\x12writtenAfterBackup\x12,\n" +
-	"\x12named_after_backup\x18\x06 \x01(\x04R\x10namedAfterBackup\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xdc\x02\n" +
+	"\x05named\x18\x04 \x01(\v2\x10.tamp.wire.StampR\x05named\x12\x18\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\"\xdc\x02\n" +
 	"\tStampStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tamp.wire.StampStep.KindR\x04kind\x12&\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x10.tamp.wire.StampR\x05stamp\x12 \n" +

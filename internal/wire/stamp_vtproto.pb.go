@@ -98,17 +98,7 @@ func (m *Stamps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.Trouble)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Trouble)))
 		i--
-		dAtA[i] = 0x3a
-	}
-	if m.NamedAfterBackup != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAfterBackup))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.WrittenAfterBackup != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenAfterBackup))
-		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x2a
 	}
 	if m.Named != nil {
 		size, err := m.Named.MarshalToSizedBufferVT(dAtA[:i])
@@ -274,12 +264,6 @@ func (m *Stamps) SizeVT() (n int) {
 	if m.Named != nil {
 		l = m.Named.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WrittenAfterBackup != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenAfterBackup))
-	}
-	if m.NamedAfterBackup != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAfterBackup))
 	}
 	l = len(m.Trouble)
 	if l > 0 {
@@ -540,44 +524,6 @@ func (m *Stamps) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WrittenAfterBackup", wireType)
-			}
-			m.WrittenAfterBackup = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WrittenAfterBackup |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamedAfterBackup", wireType)
-			}
-			m.NamedAfterBackup = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NamedAfterBackup |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trouble", wireType)
 			}

@@ -31,6 +31,14 @@ type Shard interface {
 	Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error)
 }
 
+// A Stamper knows the store by the stamps that the shard leaves in it.
+type Stamper interface {
+	// Check fails unless the store is up, and is the shard's own.
+	Check(context.Context) error
+	// Hurry asks for a stamp soon.
+	Hurry()
+}
+
 // A keeper does one replica's work while it leads. Each decision is logged before it is carried out,
 // and carrying one out twice does no harm. Only storing a backup needs a view that is current.
 type keeper struct {
@@ -38,10 +46,9 @@ type keeper struct {
 	genesis *tampv1.Genesis
 	id      uint32
 	shard   Shard
-	// checkStore fails unless the store is up, and is the shard's own.
-	checkStore func(context.Context) error
-	open       func(*tampv1.Settings) (*Vault, error)
-	log        *slog.Logger
+	stamper Stamper
+	open    func(*tampv1.Settings) (*Vault, error)
+	log     *slog.Logger
 	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
 	saved   uint64
 	savedAt time.Time
@@ -54,13 +61,14 @@ type view struct {
 	*wire.Backups
 	settings *tampv1.Settings
 	frozen   io.WriterTo
-	// stamped is set once a stamp has followed the newest backup, so a store that lacks that backup will be noticed.
+	stamps   *wire.Stamps
+	// stamped is set if the shard has a stamp and may write more. It is unset while it could be a copy that has not noticed its original.
 	stamped  bool
 	hasFiles bool
 }
 
 func (v *view) take(c *catalog.Catalog) {
-	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), !c.AfterColdStart() && c.TiedToStore() && c.Stamps().GetWrittenAfterBackup() >= c.NewestBackup(), c.HasFiles()}
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.Stamps(), c.TiedToStore() && !c.AfterColdStart(), c.HasFiles()}
 }
 
 // NewRequest returns a number for a new request.
@@ -73,13 +81,13 @@ func Begin(genesis *tampv1.Genesis, request uint64, now time.Time) *wire.BackupS
 
 // Chores returns the chores of one replica of a shard. A cluster without a store has none.
 // They call open for every use of the store, and never close one.
-func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, checkStore func(context.Context) error,
+func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, stamper Stamper,
 	open func(*tampv1.Settings) (*Vault, error), log *slog.Logger,
 ) []chores.Chore {
 	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
 		return nil
 	}
-	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, checkStore: checkStore, open: open, log: log}
+	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, stamper: stamper, open: open, log: log}
 	var all []chores.Chore
 	add := func(name string, do task) {
 		all = append(all, chores.Chore{Name: name, Step: k.stepOf(do), Idle: rest})
@@ -168,7 +176,7 @@ func (k *keeper) store(ctx context.Context, v view, id ID) error {
 	if err != nil {
 		return err
 	}
-	if err := k.checkStore(ctx); err != nil {
+	if err := k.stamper.Check(ctx); err != nil {
 		return err
 	}
 	if in, err := vault.Find(ctx, id); err != nil || in.Complete() || slices.Contains(in.saved, k.id) {

@@ -163,9 +163,9 @@ func TestADeposedLeaderRevivesNoBackupThatHasEnded(t *testing.T) {
 	ctx, stop := context.WithCancel(r.ctx)
 	var keeper sync.WaitGroup
 	runner := chores.Runner{Env: chores.Machine{}, Shard: shard, Log: slog.New(slog.DiscardHandler)}
-	ownStore, open := func(context.Context) error { return nil }, func(*tampv1.Settings) (*backup.Vault, error) { return backup.Open(r.Settings) }
+	open := func(*tampv1.Settings) (*backup.Vault, error) { return backup.Open(r.Settings) }
 	keeper.Go(func() {
-		runner.RepeatAll(ctx, backup.Chores(runner.Env, genesis, 0, shard, ownStore, open, runner.Log))
+		runner.RepeatAll(ctx, backup.Chores(runner.Env, genesis, 0, shard, backup.OwnStore{}, open, runner.Log))
 	})
 	r.await("many rounds of chores", func() bool { return shard.looks.Load() > 30 })
 	stop()

@@ -54,6 +54,12 @@ func TestAClaimThatComesAfterAnExpirysListingKeepsTheBackup(t *testing.T) {
 	}
 }
 
+// OwnStore is a Stamper that never finds fault.
+type OwnStore struct{}
+
+func (OwnStore) Check(context.Context) error { return nil }
+func (OwnStore) Hurry()                      {}
+
 // A laggard is a deposed leader, which sees an old catalog unless it asks a quorum. It notes the steps that it logs.
 type laggard struct {
 	Shard
@@ -100,7 +106,7 @@ func TestADeposedLeaderExpiresNoBackupByAnOldSetting(t *testing.T) {
 	genesis := &tampv1.Genesis{ClusterId: 7, Shards: 1, Settings: &tampv1.Settings{Store: store}}
 	for _, keptNow := range []uint32{1, 2} {
 		shard := &laggard{old: keeping(1), current: keeping(keptNow)}
-		for _, chore := range Chores(chores.Machine{}, genesis, 0, shard, func(context.Context) error { return nil }, open, slog.New(slog.DiscardHandler)) {
+		for _, chore := range Chores(chores.Machine{}, genesis, 0, shard, OwnStore{}, open, slog.New(slog.DiscardHandler)) {
 			if _, err := chore.Step(t.Context()); err != nil {
 				t.Fatalf("%s: %v", chore.Name, err)
 			}

@@ -32,6 +32,9 @@ type registrar struct {
 	// The running backup, and when this replica first saw it. No other machine's clock decides that it is late.
 	running      uint64
 	runningSince time.Time
+	// Whether this replica has seen it marked as complete in the store, and the last stamp that was named by then.
+	marked        bool
+	markedAtStamp uint64
 }
 
 func (r *registrar) step(ctx context.Context, v view) error {
@@ -40,7 +43,7 @@ func (r *registrar) step(ctx context.Context, v view) error {
 		return err
 	}
 	if running := catalog.RunningBackup(v.Backups); running != nil {
-		return r.complete(ctx, vault, IDOf(running))
+		return r.complete(ctx, vault, v, IDOf(running))
 	}
 	now, err := r.storeTime(ctx, vault)
 	if err != nil {
@@ -95,35 +98,38 @@ func (r *registrar) storeTime(ctx context.Context, vault *Vault) (time.Time, err
 
 // listOwnStore checks the store before and after the listing, since what the listing lacks is taken for deleted.
 func (r *registrar) listOwnStore(ctx context.Context, vault *Vault) ([]Info, error) {
-	if err := r.checkStore(ctx); err != nil {
+	if err := r.stamper.Check(ctx); err != nil {
 		return nil, err
 	}
 	stored, err := vault.List(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return stored, r.checkStore(ctx)
+	return stored, r.stamper.Check(ctx)
 }
 
 // apart is unsigned, so that a clock which was once far ahead does not stop the schedule.
 func apart(now time.Time, unixMs int64) time.Duration { return now.Sub(time.UnixMilli(unixMs)).Abs() }
 
-func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
+// complete marks the backup once every part is acknowledged. It logs that only after a later stamp is written, and the mark
+// is still there. So a store that is rolled back to before the backup will be noticed, and not taken for one that it was deleted from.
+func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) error {
 	if r.running != id.Number {
-		r.running, r.runningSince = id.Number, r.env.Now()
+		r.running, r.runningSince, r.marked = id.Number, r.env.Now(), false
 	}
 	if r.since(r.runningSince) > maxRunning {
 		return r.fail(ctx, id, fmt.Errorf("it did not finish in %v: check that every shard has a leader that reaches the store", maxRunning))
 	}
+	if r.marked && v.stamped && v.stamps.GetWritten().GetCounter() <= r.markedAtStamp {
+		r.stamper.Hurry()
+		return nil
+	}
 	in, err := vault.Find(ctx, id)
-	if err != nil || !in.hasParts() || len(in.saved) < int(in.Shards) && !in.marked {
+	if err != nil {
 		return err
 	}
-	if runs, err := r.stillRuns(ctx, id); !runs {
-		return err
-	}
-	if err := vault.mark(ctx, id, completeName); err != nil {
-		return err
+	if !r.marked || !in.Complete() {
+		return r.mark(ctx, vault, in)
 	}
 	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
 	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
@@ -132,6 +138,27 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, id ID) error {
 		_ = vault.delete(ctx, in.receipts...)
 	}
 	return err
+}
+
+// mark makes the running backup complete in the store, if all its parts are saved.
+func (r *registrar) mark(ctx context.Context, vault *Vault, in Info) error {
+	r.marked = false
+	if !in.hasParts() || len(in.saved) < int(in.Shards) && !in.marked {
+		return nil
+	}
+	if runs, err := r.stillRuns(ctx, in.ID); !runs {
+		return err
+	}
+	if err := vault.mark(ctx, in.ID, completeName); err != nil {
+		return err
+	}
+	var v view
+	if err := r.shard.Read(ctx, v.take); err != nil {
+		return err
+	}
+	r.marked, r.markedAtStamp = true, max(v.stamps.GetWritten().GetCounter(), v.stamps.GetNamed().GetCounter())
+	r.stamper.Hurry()
+	return nil
 }
 
 // tidy makes the register and the store agree. The listing must have begun after the view was read:

@@ -43,7 +43,7 @@ func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard S
 
 	all := []chores.Chore{stamper.Chore()}
 	all = append(all, collector.Chores(env, shard, guard, func(config *tampv1.Store) (collector.Store, error) { return open(config) }, log)...)
-	return append(all, backup.Chores(env, genesis, id, shard, stamper.Check, openVault, log)...)
+	return append(all, backup.Chores(env, genesis, id, shard, stamper, openVault, log)...)
 }
 
 // A Connection is a node's one client of the store, so that all its shards share connections, keys and pacing.

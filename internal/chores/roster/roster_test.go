@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -263,5 +264,21 @@ func TestTheFirstBackupFollowsTheFirstDataAndATableSaysWhichHoldsItsRows(t *test
 		if time.Sleep(time.Minute); c.info().HeldByBackupUnixMs != 0 {
 			t.Errorf("the table is %v", c.info())
 		}
+	})
+}
+
+func TestAStoreThatLosesABackupJustAfterItIsAcknowledgedIsNoticed(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, old := c.ingest(2), c.store.copyOfDisk()
+		if _, err := c.Step(c.Context(), 0, backup.Begin(c.genesis, 1, time.Now())); err != nil {
+			t.Fatal(err)
+		}
+		for c.status().BackupUnixMs == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		c.store.mount(old)
+		c.drop()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("rolled back")
 	})
 }

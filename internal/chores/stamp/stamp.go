@@ -1,7 +1,7 @@
 // Package stamp ties a shard to its object store, so that it deletes only from the store that it has been writing to.
 //
 // A stamp is an empty object, ROOT/stamps/CLUSTER/SHARD/COUNTER-RANDOM. The leader logs its name, writes it, and logs that it
-// is written. It does so every half minute, and after each backup. Before anything is deleted, the folder is listed:
+// is written. It does so every half minute, and to finish each backup. Before anything is deleted, the folder is listed:
 //
 //   - If the last written stamp is missing, the store is empty, rolled back or another one. What it lacks was not deleted on
 //     purpose, and what it has may be the only copy.
@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -61,6 +62,8 @@ type Stamper struct {
 	shard   Shard
 	open    func(*tampv1.Store) (Store, error)
 	log     *slog.Logger
+	// hurried asks for a stamp before its time.
+	hurried atomic.Bool
 	// Only the chore uses this.
 	stampedAt time.Time
 }
@@ -75,13 +78,15 @@ func (s *Stamper) Chore() chores.Chore {
 	return chores.Chore{Name: "stamping the store", Step: s.step, Idle: idleRest}
 }
 
+// Hurry asks for a stamp soon.
+func (s *Stamper) Hurry() { s.hurried.Store(true) }
+
 // A view is what a stamper takes from the catalog.
 type view struct {
 	stamps   *wire.Stamps
 	settings *tampv1.Settings
 	// The first incarnation is the same in every cluster that was restored from this one's backups.
 	firstIncarnation, incarnation uint32
-	newestBackup                  uint64
 
 	everStamped, current, lostHistory, coldStart, hasTables bool
 }
@@ -89,7 +94,7 @@ type view struct {
 func (v *view) take(c *catalog.Catalog) {
 	*v = view{
 		stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
-		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(), newestBackup: c.NewestBackup(),
+		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
 		everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
 	}
 	for range c.TablesAfter(0) {
@@ -214,7 +219,7 @@ func (s *Stamper) due(v view) bool {
 		return false
 	}
 	return !v.current || v.stamps.GetNamed() != nil || v.stamps.GetTrouble() != "" ||
-		v.stamps.GetWrittenAfterBackup() < v.newestBackup || s.env.Now().Sub(s.stampedAt).Abs() >= stampEvery
+		s.hurried.Load() || s.env.Now().Sub(s.stampedAt).Abs() >= stampEvery
 }
 
 func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
@@ -222,6 +227,7 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err := s.shard.Inspect(ctx, v.take); err != nil || !s.due(v) {
 		return idleRest, err
 	}
+	s.hurried.Store(false)
 	v, found, err := s.look(ctx, v)
 	if err != nil {
 		return 0, err

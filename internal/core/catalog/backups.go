@@ -212,7 +212,11 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 	if from := c.backups.ScheduleMs; from > 0 {
 		s.BackupDueUnixMs = uint64(from) + c.settings.GetBackupEveryMs()
 	}
-	s.BackupUnixMs = c.NewestBackup()
+	for _, h := range c.backups.Holds {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+			s.BackupUnixMs = h.Number
+		}
+	}
 }
 
 // Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,

@@ -39,16 +39,6 @@ func (c *Catalog) LostHistory() bool {
 // TiedToStore reports whether the shard has a stamp by which to know its store. Until then nothing may be deleted.
 func (c *Catalog) TiedToStore() bool { return c.StampsAreCurrent() && c.stamps.Written != nil }
 
-// NewestBackup returns the number of the newest complete backup that the shard knows of, or 0.
-func (c *Catalog) NewestBackup() (number uint64) {
-	for _, h := range c.backups.Holds {
-		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
-			number = h.Number
-		}
-	}
-	return number
-}
-
 func checkStampStep(step *wire.StampStep) error {
 	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
 		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
@@ -67,17 +57,17 @@ func (c *Catalog) stampStep(step *wire.StampStep) *wire.Outcome {
 			return &wire.Outcome{}
 		}
 		c.recall(step)
-		next = &wire.Stamps{Incarnation: step.Incarnation, StoreAccepted: step.StoreAccepted, Named: step.Stamp, NamedAfterBackup: c.NewestBackup()}
+		next = &wire.Stamps{Incarnation: step.Incarnation, StoreAccepted: step.StoreAccepted, Named: step.Stamp}
 	case wire.StampStep_KIND_NAME:
 		if !c.TiedToStore() || next.Named != nil || step.Stamp.Counter != next.Written.Counter+1 {
 			return &wire.Outcome{}
 		}
-		next.Named, next.NamedAfterBackup = step.Stamp, c.NewestBackup()
+		next.Named = step.Stamp
 	case wire.StampStep_KIND_WRITTEN:
 		if !proto.Equal(step.Stamp, next.Named) {
 			return &wire.Outcome{}
 		}
-		next.Written, next.WrittenAfterBackup, next.Named, next.Trouble = next.Named, next.NamedAfterBackup, nil, ""
+		next.Written, next.Named, next.Trouble = next.Named, nil, ""
 	case wire.StampStep_KIND_TROUBLE:
 		if step.Stamp.GetCounter() != next.Written.GetCounter() {
 			return &wire.Outcome{}
