@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -84,7 +85,7 @@ func TestAClusterOnMinIOMergesInPartsAndLeavesOnlyLiveFiles(t *testing.T) {
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		listing, err = c.List(ctx, &tampv1.ListFilesRequest{Table: "t"})
 		must(err)
-		objects, err := store.List(ctx, "", "")
+		objects, err := store.List(ctx, path.Dir(listing.Runs[0].Files[0].Path)+"/", "")
 		must(err)
 		uploads, err := store.ListMultiparts(ctx, "")
 		must(err)
