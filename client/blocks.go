@@ -32,13 +32,21 @@ type blocks struct {
 // A knownTable is what one call to begin an ingest has taught the client, or will. While that call is under way, all
 // the table's writers wait for it. So a throttled table costs the cluster one call, however many writers it has.
 type knownTable struct {
+	// known is set once the fields down to answer are. They are what each ingest needs, side by side.
+	known  atomic.Bool
+	credit *credit // Nil if the table cannot be used with blocks.
+	origin *origin
+	news   uint64
+	folder string
+	spec   *tampv1.TableSpec
+	store  *tampv1.Store
+
+	id, revision, durationMs uint64
+
+	answer   *tampv1.Answer
 	name     string
 	asking   *call
 	answered chan struct{}
-	known    atomic.Bool // The fields below are set.
-	answer   *tampv1.Answer
-	folder   string
-	credit   *credit // Nil if the table cannot be used with blocks.
 
 	mu      sync.Mutex
 	waiters int
@@ -60,23 +68,26 @@ func (b *blocks) begin(ctx context.Context, name string) (*Ingest, error) {
 		switch {
 		case t.credit == nil || !t.credit.current.Load():
 			return b.beginByCall(ctx, name)
-		case t.asking.news < t.credit.changedAt.Load():
+		case t.news < t.credit.changedAt.Load():
 			b.tables.CompareAndDelete(name, t)
 			continue
 		}
 		now := b.client.now()
-		turn, err := t.credit.take(ctx, t.answer.GetLease(), now)
+		turn, err := t.credit.take(ctx, t.origin, now)
 		if err != nil {
 			return nil, err
 		}
 		if turn.counter == 0 {
+			if turn.outdated {
+				b.tables.CompareAndDelete(name, t)
+			}
 			defer t.credit.called()
 			return b.beginByCall(ctx, name)
 		}
 		if turn.waited {
 			now = b.client.now()
 		}
-		if !turn.waited || t.asking.news >= t.credit.changedAt.Load() {
+		if !turn.waited || t.news >= t.credit.changedAt.Load() {
 			return b.beginWith(ctx, t, turn.counter, now), nil
 		}
 	}
@@ -155,7 +166,9 @@ func (b *blocks) learn(t *knownTable, answer *tampv1.Answer) {
 	lease := answer.GetLease()
 	t.answer, t.folder = answer, lease.GetPrefix()[:strings.LastIndexByte(lease.GetPrefix(), '/')+1]
 	if shards := b.credits(); lease != nil && int(lease.GetToken().GetShard()) < len(shards) {
-		t.credit = shards[lease.GetToken().GetShard()]
+		t.credit, t.news = shards[lease.GetToken().GetShard()], t.asking.news
+		t.origin, t.spec, t.store = t.credit.originOf(lease), lease.GetTable(), lease.GetStore()
+		t.id, t.revision, t.durationMs = lease.GetTableId(), lease.GetRevision(), lease.GetDurationMs()
 	} else {
 		b.tables.CompareAndDelete(t.name, t)
 	}
@@ -180,11 +193,10 @@ func (b *blocks) beginWith(ctx context.Context, t *knownTable, counter uint64, n
 		granted tampv1.Lease
 		token   tampv1.Token
 	})
-	model := t.answer.GetLease()
-	m.token.Incarnation, m.token.Shard, m.token.Counter = model.GetToken().GetIncarnation(), model.GetToken().GetShard(), counter
-	m.token.TableId, m.token.Revision = model.GetTableId(), model.GetRevision()
-	m.granted.Token, m.granted.DurationMs, m.granted.Store = &m.token, model.GetDurationMs(), model.GetStore()
-	m.granted.Table, m.granted.TableId, m.granted.Revision = model.GetTable(), model.GetTableId(), model.GetRevision()
+	m.token.Incarnation, m.token.Shard, m.token.Counter = t.origin.incarnation, t.credit.shard, counter
+	m.token.TableId, m.token.Revision = t.id, t.revision
+	m.granted.Token, m.granted.DurationMs, m.granted.Store = &m.token, t.durationMs, t.store
+	m.granted.Table, m.granted.TableId, m.granted.Revision = t.spec, t.id, t.revision
 	m.granted.Prefix = t.folder + string(strconv.AppendUint(make([]byte, 0, 20), counter, 10)) + "-"
 	m.held.Lease, m.held.parent, m.held.outlives = &m.granted, ctx, true
 	m.ingest.Lease, m.ingest.table = &m.held, t

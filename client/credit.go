@@ -33,11 +33,10 @@ type credit struct {
 	changedAt atomic.Uint64
 	current   atomic.Bool
 
-	mu     sync.Mutex
-	blocks []block
-	left   uint64
-	// model is a lease of the incarnation and the store that the blocks are for. A change of either ends them.
-	model   *tampv1.Lease
+	mu      sync.Mutex
+	blocks  []block
+	left    uint64
+	origin  *origin
 	size    uint64 // Of the next block.
 	askedAt time.Duration
 	asking  bool      // A request is under way, or is waiting out a refusal.
@@ -53,17 +52,26 @@ type block struct {
 	until     time.Duration
 }
 
-// A turn is a token's counter or, if that is 0, leave to ask the cluster for a lease. Its taker then calls called.
-type turn struct {
-	counter uint64
-	waited  bool
+// An origin is the incarnation and the store that blocks are for. A change of either ends them.
+type origin struct {
+	incarnation uint32
+	store       *tampv1.Store
 }
 
-// take returns a turn for an ingest like the model, waiting for one if need be.
-func (c *credit) take(ctx context.Context, model *tampv1.Lease, now time.Duration) (turn, error) {
+// A turn is a token's counter or, if that is 0, leave to ask the cluster for a lease. Its taker then calls called.
+type turn struct {
+	counter  uint64
+	waited   bool
+	outdated bool // The table was learnt with another origin.
+}
+
+// take returns a turn, waiting for one if need be. A table of another origin than the blocks' gets no token.
+func (c *credit) take(ctx context.Context, from *origin, now time.Duration) (turn, error) {
 	c.mu.Lock()
-	if !sameOrigin(model, c.model) {
-		c.model, c.blocks, c.left = model, nil, 0
+	if from != c.origin {
+		c.calls++
+		c.mu.Unlock()
+		return turn{outdated: true}, nil
 	}
 	t, ok := c.next(now)
 	var turns chan turn
@@ -93,8 +101,15 @@ func (c *credit) take(ctx context.Context, model *tampv1.Lease, now time.Duratio
 	return turn{}, unknownError(ctx.Err(), nil)
 }
 
-func sameOrigin(a, b *tampv1.Lease) bool {
-	return b != nil && a.GetToken().GetIncarnation() == b.GetToken().GetIncarnation() && a.GetStore().SameObjects(b.GetStore())
+// originOf returns the origin of a lease that has just been granted, and drops the blocks of any other.
+func (c *credit) originOf(lease *tampv1.Lease) *origin {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	incarnation := lease.GetToken().GetIncarnation()
+	if c.origin == nil || c.origin.incarnation != incarnation || !c.origin.store.SameObjects(lease.GetStore()) {
+		c.origin, c.blocks, c.left = &origin{incarnation, lease.GetStore()}, nil, 0
+	}
+	return c.origin
 }
 
 // next returns a turn if one is to be had now.
@@ -128,14 +143,14 @@ func (c *credit) unlockAndRefill(now time.Duration) {
 		c.size = max(c.size/2, minBlockTokens)
 	}
 	c.asking, c.askedAt = true, now
-	request, model := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size)}, c.model
+	request, from := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size)}, c.origin
 	c.mu.Unlock()
 	c.client.session.ask(newCall(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: request}}, func(answer *tampv1.Answer) {
-		c.answered(answer, model, now)
+		c.answered(answer, from, now)
 	}))
 }
 
-func (c *credit) answered(answer *tampv1.Answer, model *tampv1.Lease, askedAt time.Duration) {
+func (c *credit) answered(answer *tampv1.Answer, from *origin, askedAt time.Duration) {
 	c.mu.Lock()
 	c.refusal = answer.GetRefusal()
 	granted := answer.GetLease()
@@ -149,7 +164,7 @@ func (c *credit) answered(answer *tampv1.Answer, model *tampv1.Lease, askedAt ti
 		c.asking = false
 		first, tokens := granted.GetToken().GetCounter()+1, uint64(granted.GetBlockTokens())
 		until := askedAt + usableLeases*time.Duration(granted.GetDurationMs())*time.Millisecond
-		if sameOrigin(model, c.model) && granted.GetToken().GetIncarnation() == model.GetToken().GetIncarnation() && c.client.now() < until {
+		if from == c.origin && granted.GetToken().GetIncarnation() == from.incarnation && c.client.now() < until {
 			c.blocks, c.left, c.window = append(c.blocks, block{first, first + tokens, until}), c.left+tokens, 0
 		} else {
 			c.window++ // If blocks keep coming too late to use, single leases must serve.
