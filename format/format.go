@@ -22,8 +22,8 @@ type Row struct {
 	Key, Value []byte
 	// Deleted marks a tombstone, which has no value. Append-only tables have none.
 	Deleted bool
-	// Older is set by a Reader for an older version of the previous row of its file, which a newest-wins table counts
-	// as overwritten. Any other repeated key is damage in such a table.
+	// Older is set by a Reader to say that if the previous row of its file has the same key, this is an older version,
+	// which a newest-wins table counts as overwritten. Any other repeated key is damage in such a table.
 	Older bool
 }
 

@@ -7,10 +7,14 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/klauspost/compress/s2"
 )
 
 // maxBlockBytes keeps one file from taking all of a worker's memory. Blocks are usually some kilobytes.
 const maxBlockBytes = 256 << 20
+
+// maxPooledBytes is the largest buffer that is kept for another file.
+const maxPooledBytes = 1 << 20
 
 var errMalformedBlock = errors.New("a block's entries are malformed")
 
@@ -47,6 +51,9 @@ func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) 
 		return nil, unsupported("it has a block of %d bytes, and the limit is %d", n, maxBlockBytes)
 	}
 	buffer.plain = resized(buffer.plain, n)
+	if method == block.SnappyCompressionIndicator {
+		return s2.Decode(buffer.plain, stored)
+	}
 	return buffer.plain, block.DecompressInto(method, stored, buffer.plain)
 }
 
@@ -74,16 +81,21 @@ func (e *blockEntries) reset(data []byte) error {
 func (e *blockEntries) more() bool { return len(e.rest) > 0 }
 
 func (e *blockEntries) next() error {
-	var lengths [3]uint64
+	var shared, own, value int
 	rest := e.rest
-	for i := range lengths {
-		length, n := binary.Uvarint(rest)
-		if n <= 0 || length > maxBlockBytes {
-			return errMalformedBlock
+	if len(rest) >= 3 && rest[0]|rest[1]|rest[2] < 0x80 {
+		shared, own, value, rest = int(rest[0]), int(rest[1]), int(rest[2]), rest[3:]
+	} else {
+		var lengths [3]int
+		for i := range lengths {
+			length, n := binary.Uvarint(rest)
+			if n <= 0 || length > maxBlockBytes {
+				return errMalformedBlock
+			}
+			lengths[i], rest = int(length), rest[n:]
 		}
-		lengths[i], rest = length, rest[n:]
+		shared, own, value = lengths[0], lengths[1], lengths[2]
 	}
-	shared, own, value := int(lengths[0]), int(lengths[1]), int(lengths[2])
 	if shared > len(e.key) || own+value > len(rest) {
 		return errMalformedBlock
 	}

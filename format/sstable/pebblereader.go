@@ -19,7 +19,6 @@ type pebbleReader struct {
 	rows    sstable.Iterator
 	keys    format.KeyRange
 	started bool
-	lastKey []byte
 }
 
 func newPebbleReader(t *table, keys format.KeyRange) (format.Reader, error) {
@@ -49,8 +48,8 @@ func (r *pebbleReader) Next(row *format.Row) (err error) {
 	if kv == nil || r.keys.Max != nil && bytes.Compare(kv.K.UserKey, r.keys.Max) > 0 {
 		return io.EOF
 	}
-	*row = format.Row{Key: kv.K.UserKey, Older: r.started && bytes.Equal(kv.K.UserKey, r.lastKey)}
-	r.started, r.lastKey = true, append(r.lastKey[:0], row.Key...)
+	*row = format.Row{Key: kv.K.UserKey, Older: true}
+	r.started = true
 	if row.Deleted, err = isTombstone(uint8(kv.Kind())); err == nil && !row.Deleted {
 		row.Value, _, err = kv.Value(nil)
 	}

@@ -41,7 +41,7 @@ func (c *codec) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := newPebbleReader(t, format.KeyRange{})
+	rows, err := newReader(t, format.KeyRange{})
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRang
 	if err != nil {
 		return nil, err
 	}
-	return newPebbleReader(t, keys)
+	return newReader(t, keys)
 }
 
 func (c *codec) NewWriter(file io.Writer) (format.Writer, error) { return newWriter(file, c), nil }

@@ -38,6 +38,7 @@ const (
 	propertiesName = "rocksdb.properties"
 	bloomPolicy    = "rocksdb.BuiltinBloomFilter"
 	bloomName      = "fullfilter." + bloomPolicy
+	twoLevelIndex  = 2
 )
 
 // A table is an open file, with what its footer and its properties say of it.
@@ -55,6 +56,8 @@ type table struct {
 	rows        uint64
 	compression string
 	merger      string
+	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
+	hasTwoLevels, hasValueBlocks bool
 }
 
 // openTable refuses every file whose meaning a merge would change.
@@ -126,7 +129,9 @@ func (t *table) readFooter() (metaindex block.Handle, err error) {
 
 // readPairs visits the entries of a block of names and values.
 func (t *table) readPairs(at block.Handle, columnar bool, visit func(name, value []byte) error) error {
-	data, err := t.readBlock(at, &blockBuffer{})
+	buffer := readBuffers.Get().(*blockBuffer)
+	defer readBuffers.Put(buffer)
+	data, err := t.readBlock(at, buffer)
 	if err != nil {
 		return err
 	}
@@ -174,6 +179,10 @@ func (t *table) noteProperty(name, value []byte) error {
 		if string(value) != "DefaultKeySchema("+byteOrder+",16)" {
 			return unsupported("its keys are laid out by %.80q, which only its engine can read", value)
 		}
+	case "rocksdb.block.based.table.index.type":
+		t.hasTwoLevels = number == twoLevelIndex
+	case "pebble.num.value-blocks":
+		t.hasValueBlocks = number > 0
 	case "rocksdb.num.entries":
 		t.rows = number
 	case "rocksdb.compression":
