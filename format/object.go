@@ -133,7 +133,7 @@ func (o *object) verify() error {
 }
 
 func (o *object) windowAt(at int64, want int) (window, error) {
-	if i := slices.IndexFunc(o.windows, func(w window) bool { return w.offset <= at && at < w.end() }); i >= 0 {
+	if i := o.holding(at); i >= 0 {
 		w := o.windows[i]
 		o.windows = append(slices.Delete(o.windows, i, i+1), w)
 		return w, nil
@@ -155,10 +155,15 @@ func (o *object) windowAt(at int64, want int) (window, error) {
 	}
 	o.windows = append(o.windows, w)
 	// An unused fetch is not replaced, so a format that jumps about wastes only one.
-	if inSequence && o.filled == nil && w.end() < o.size {
+	if inSequence && o.filled == nil && w.end() < o.size && o.holding(w.end()) < 0 {
 		o.readAhead(o.newWindow(w.end(), 2*len(w.data)))
 	}
 	return w, nil
+}
+
+// holding returns the index of a window that has the byte at an offset, or -1.
+func (o *object) holding(at int64) int {
+	return slices.IndexFunc(o.windows, func(w window) bool { return w.offset <= at && at < w.end() })
 }
 
 func (o *object) load(at int64, want int) (window, error) {

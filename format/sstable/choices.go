@@ -31,6 +31,10 @@ func compressionOf(profile string) compression {
 	return snappyCompression
 }
 
+func (c compression) profile() string {
+	return [...]string{noCompression: "NoCompression", snappyCompression: "Snappy", zstdCompression: "ZSTD"}[c]
+}
+
 const (
 	usualBloomBits = 10
 	// In a file with fewer rows, rounding hides how many bits its filter gave each key.

@@ -2,72 +2,202 @@ package sstable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
+	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrystone/tamp/format"
 )
 
-// anyMerger is the name by which a file says that it needs no merge operator, so that any engine opens it.
-const anyMerger = "nullptr"
+const (
+	// writtenVersion is the plainest of Pebble's formats, and one that a database of any format version can ingest.
+	writtenVersion = 2
+	dataBlockBytes = 32 << 10
+	// A search within a block starts at a restart point, whose key is stored whole.
+	rowsPerRestart = 16
+	// anyMerger is the name by which a file says that it needs no merge operator, so that any engine opens it.
+	anyMerger = "nullptr"
+	// firstOfKey is the sequence number that an append-only table's first row for a key gets.
+	firstOfKey = 1 << 40
+)
+
+// A writer makes a file of data blocks, a filter if it has one, an index, properties, the metaindex and the footer.
+// Pebble's writer costs several times as much, and panics if a block ends with the empty key.
+type writer struct {
+	*writeBuffers
+	file   io.Writer
+	codec  *codec
+	method compression
+	// filter is nil if the file gets none.
+	filter  sstable.FilterWriter
+	written uint64
+	err     error
+
+	// trailer is that of the last row.
+	trailer                            uint64
+	blocks, rows, keyBytes, valueBytes uint64
+	tombstones, tombstoneKeyBytes      uint64
+}
+
+type writeBuffers struct {
+	data, index blockBuilder
+	compressed  []byte
+}
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
 
 func newWriter(file io.Writer, c *codec) *writer {
-	method, bloomBits := c.inputs.forOutput()
-	options := sstable.WriterOptions{
-		TableFormat: sstable.TableFormatPebblev2,
-		BlockSize:   32 << 10,
-		MergerName:  anyMerger,
-		Compression: map[compression]*sstable.CompressionProfile{
-			noCompression: sstable.NoCompression, snappyCompression: sstable.SnappyCompression, zstdCompression: sstable.ZstdCompression,
-		}[method],
-		DisableValueBlocks: true, // Pebble would hold them in memory until the file ends.
+	w := &writer{writeBuffers: writeBufferPool.Get().(*writeBuffers), file: file, codec: c}
+	w.data.start(rowsPerRestart)
+	w.index.start(1)
+	var bloomBits int
+	if w.method, bloomBits = c.inputs.forOutput(); bloomBits > 0 {
+		w.filter = bloom.FilterPolicy(bloomBits).NewWriter(sstable.TableFilter)
 	}
-	if bloomBits > 0 {
-		options.FilterPolicy = bloom.FilterPolicy(bloomBits)
-	}
-	return &writer{appendOnly: c.appendOnly, table: sstable.NewRawWriter(writable{file}, options)}
+	return w
 }
-
-type writer struct {
-	table      sstable.RawWriter
-	appendOnly bool
-	// last is the previous row's key, in an append-only table.
-	last sstable.InternalKey
-}
-
-// firstOfKey is the sequence number that an append-only table's first row for a key gets.
-const firstOfKey = 1 << 40
 
 func (w *writer) Add(row *format.Row) error {
-	key := sstable.InternalKey{UserKey: row.Key}
-	if w.appendOnly {
-		if w.last.SeqNum() != 0 && bytes.Equal(w.last.UserKey, row.Key) {
-			w.last.SetSeqNum(w.last.SeqNum() - 1)
-		} else {
-			w.last.UserKey = append(w.last.UserKey[:0], row.Key...)
-			w.last.SetSeqNum(firstOfKey)
+	var sequence uint64
+	if w.codec.appendOnly {
+		if sequence = firstOfKey; w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
+			sequence = w.trailer>>8 - 1
 		}
-		key.SetSeqNum(w.last.SeqNum())
 	}
-	if row.Deleted {
-		key.SetKind(sstable.InternalKeyKindDelete)
-		return w.table.Add(key, nil, false)
+	value := row.Value
+	if w.trailer = sequence<<8 | kindSet; row.Deleted {
+		w.trailer, value = sequence<<8|kindDelete, nil
+		w.tombstones++
+		w.tombstoneKeyBytes += uint64(len(row.Key))
 	}
-	key.SetKind(sstable.InternalKeyKindSet)
-	return w.table.Add(key, row.Value, false)
+	w.data.add(row.Key, trailerBytes, w.trailer, value)
+	if w.filter != nil {
+		w.filter.AddKey(row.Key)
+	}
+	w.rows++
+	w.keyBytes += uint64(len(row.Key) + trailerBytes)
+	w.valueBytes += uint64(len(value))
+	if len(w.data.bytes) >= dataBlockBytes {
+		w.endDataBlock()
+	}
+	return w.err
 }
 
-func (w *writer) Size() uint64 { return w.table.EstimatedSize() }
-func (w *writer) Close() error { return w.table.Close() }
-
-type writable struct{ file io.Writer }
-
-func (w writable) Write(p []byte) error {
-	_, err := w.file.Write(p)
-	return err
+// endDataBlock writes the block, and enters it in the index under its last key.
+func (w *writer) endDataBlock() {
+	handle := w.writeBlock(w.data.finish(), w.method)
+	w.index.add(w.data.lastKey, trailerBytes, w.trailer, appendHandle(nil, handle))
+	w.data.start(rowsPerRestart)
+	w.blocks++
 }
 
-func (writable) Finish() error { return nil }
-func (writable) Abort()        {}
+func (w *writer) Size() uint64 { return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)) }
+
+var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false)) // It fails only for bad options.
+	return encoder
+})
+
+// writeBlock may use the spare capacity of plain. After an error it writes nothing more.
+func (w *writer) writeBlock(plain []byte, method compression) block.Handle {
+	stored, indicator := plain, block.NoCompressionIndicator
+	switch method {
+	case snappyCompression:
+		w.compressed = s2.EncodeSnappy(resized(w.compressed, s2.MaxEncodedLen(len(plain))), plain)
+		stored, indicator = w.compressed, block.SnappyCompressionIndicator
+	case zstdCompression:
+		w.compressed = zstdEncoder().EncodeAll(plain, binary.AppendUvarint(w.compressed[:0], uint64(len(plain))))
+		stored, indicator = w.compressed, block.ZstdCompressionIndicator
+	}
+	// A saving of under an eighth is not worth each reader's time.
+	if len(stored) > len(plain)-len(plain)/8 {
+		stored, indicator = plain, block.NoCompressionIndicator
+	}
+	handle := block.Handle{Offset: w.written, Length: uint64(len(stored))}
+	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	checksum := checksummer.Checksum(stored, byte(indicator))
+	w.write(binary.LittleEndian.AppendUint32(append(stored, byte(indicator)), checksum))
+	return handle
+}
+
+func (w *writer) write(p []byte) {
+	if w.err == nil {
+		_, w.err = w.file.Write(p)
+	}
+	w.written += uint64(len(p))
+}
+
+func appendHandle(to []byte, handle block.Handle) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(to, handle.Offset), handle.Length)
+}
+
+func (w *writer) Close() error {
+	if w.writeBuffers == nil {
+		return w.err
+	}
+	if len(w.data.bytes) > 0 || w.blocks == 0 {
+		w.endDataBlock()
+	}
+	dataBytes := w.written
+	var filter block.Handle
+	// The inputs may have shown, since this file began, that their filters were not of whole keys.
+	if _, bloomBits := w.codec.inputs.forOutput(); w.filter != nil && bloomBits > 0 && w.rows > 0 {
+		filter = w.writeBlock(w.filter.Finish(nil), noCompression)
+	}
+	plainIndex := w.index.finish()
+	index := w.writeBlock(plainIndex, w.method)
+	properties := w.writeBlock(w.properties(dataBytes, filter.Length, uint64(len(plainIndex))), noCompression)
+
+	w.data.start(1)
+	if filter.Length > 0 {
+		w.data.add([]byte(bloomName), 0, 0, appendHandle(nil, filter))
+	}
+	w.data.add([]byte(propertiesName), 0, 0, appendHandle(nil, properties))
+	metaindex := w.writeBlock(w.data.finish(), noCompression)
+
+	footer := make([]byte, footerBytes)
+	appendHandle(appendHandle(append(footer[:0], byte(block.ChecksumTypeCRC32c)), metaindex), index)
+	binary.LittleEndian.PutUint32(footer[footerBytes-12:], writtenVersion)
+	copy(footer[footerBytes-8:], pebbleMagic)
+	w.write(footer)
+
+	if cap(w.data.bytes)+cap(w.index.bytes) <= maxPooledBytes {
+		writeBufferPool.Put(w.writeBuffers)
+	}
+	w.writeBuffers = nil
+	return w.err
+}
+
+// properties returns their block, in which they must be in the order of their names.
+func (w *writer) properties(dataBytes, filterBytes, indexBytes uint64) []byte {
+	w.data.start(math.MaxInt)
+	text := func(name, value string) { w.data.add([]byte(name), 0, 0, []byte(value)) }
+	number := func(name string, n uint64) {
+		var value [binary.MaxVarintLen64]byte
+		w.data.add([]byte(name), 0, 0, binary.AppendUvarint(value[:0], n))
+	}
+	number("pebble.raw.point-tombstone.key.size", w.tombstoneKeyBytes)
+	text("rocksdb.block.based.table.index.type", "\x00\x00\x00\x00") // One level.
+	text("rocksdb.comparator", byteOrder)
+	text("rocksdb.compression", w.method.profile())
+	number("rocksdb.data.size", dataBytes)
+	number("rocksdb.deleted.keys", w.tombstones)
+	if filterBytes > 0 {
+		text("rocksdb.filter.policy", bloomPolicy)
+	}
+	number("rocksdb.filter.size", filterBytes)
+	number("rocksdb.index.size", indexBytes)
+	text("rocksdb.merge.operator", anyMerger)
+	number("rocksdb.num.data.blocks", w.blocks)
+	number("rocksdb.num.entries", w.rows)
+	number("rocksdb.raw.key.size", w.keyBytes)
+	number("rocksdb.raw.value.size", w.valueBytes)
+	return w.data.finish()
+}

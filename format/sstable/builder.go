@@ -1,0 +1,70 @@
+package sstable
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// A blockBuilder makes what blockEntries reads.
+type blockBuilder struct {
+	bytes, restarts []byte
+	// lastKey has no trailer. It outlasts the block.
+	lastKey                  []byte
+	perRestart, untilRestart int
+}
+
+func (b *blockBuilder) start(entriesPerRestart int) {
+	b.bytes, b.restarts, b.perRestart, b.untilRestart = b.bytes[:0], b.restarts[:0], entriesPerRestart, 0
+}
+
+// add appends an entry whose stored key is key and then trailerLength bytes of trailer: all eight, or none.
+func (b *blockBuilder) add(key []byte, trailerLength int, trailer uint64, value []byte) {
+	shared, at := 0, len(b.bytes)
+	if b.untilRestart == 0 {
+		b.restarts, b.untilRestart = binary.LittleEndian.AppendUint32(b.restarts, uint32(at)), b.perRestart
+	} else {
+		shared = sharedPrefix(b.lastKey, key)
+	}
+	b.untilRestart--
+	own := key[shared:]
+	b.lastKey = append(b.lastKey[:shared], own...)
+
+	out := slices.Grow(b.bytes, 3*binary.MaxVarintLen32+len(own)+trailerBytes+len(value))
+	out = out[:cap(out)]
+	if shared|(len(own)+trailerLength)|len(value) < 0x80 {
+		out[at], out[at+1], out[at+2] = byte(shared), byte(len(own)+trailerLength), byte(len(value))
+		at += 3
+	} else {
+		at += binary.PutUvarint(out[at:], uint64(shared))
+		at += binary.PutUvarint(out[at:], uint64(len(own)+trailerLength))
+		at += binary.PutUvarint(out[at:], uint64(len(value)))
+	}
+	at += copy(out[at:], own)
+	binary.LittleEndian.PutUint64(out[at:], trailer)
+	at += trailerLength
+	at += copy(out[at:], value)
+	b.bytes = out[:at]
+}
+
+// finish returns the block, which lasts until the next start.
+func (b *blockBuilder) finish() []byte {
+	if len(b.restarts) == 0 {
+		b.restarts = binary.LittleEndian.AppendUint32(b.restarts, 0)
+	}
+	b.bytes = binary.LittleEndian.AppendUint32(append(b.bytes, b.restarts...), uint32(len(b.restarts)/4))
+	return b.bytes
+}
+
+func sharedPrefix(a, b []byte) int {
+	n, i := min(len(a), len(b)), 0
+	for ; i+8 <= n; i += 8 {
+		if differ := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); differ != 0 {
+			return i + bits.TrailingZeros64(differ)/8
+		}
+	}
+	for i < n && a[i] == b[i] {
+		i++
+	}
+	return i
+}
