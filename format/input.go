@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/format/internal/prefix"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -34,9 +36,11 @@ type cursor struct {
 	rows, digest uint64
 	// partial is set if only some of the file is read, so that its totals cannot be checked.
 	partial bool
-	// lastKey is a copy of the current row's key, once started.
+	// lastKey is a copy of the current row's key, once started, with keyPadding to spare.
 	lastKey []byte
 	started bool
+	// code has the run's previous row as its base.
+	code code
 }
 
 // source is what the cursors of one merge share.
@@ -52,7 +56,8 @@ type source struct {
 
 // fetch gets the run's next file from the store, or sets done.
 func (c *cursor) fetch() error {
-	if c.done = len(c.files) == 0; c.done {
+	if len(c.files) == 0 {
+		c.done, c.code = true, exhausted
 		return nil
 	}
 	began := time.Now()
@@ -104,7 +109,10 @@ func (c *cursor) read() (more bool, err error) {
 		return false, err
 	}
 	c.rows++
-	switch order := bytes.Compare(c.row.Key, c.lastKey); {
+	key := c.row.Key
+	shared := prefix.Shared(key, c.lastKey)
+	order := compareAt(key, c.lastKey, shared)
+	switch {
 	case c.started && order < 0:
 		return false, fmt.Errorf("row %d is out of key order", c.rows)
 	case c.started && order == 0 && !c.appendOnly && (!c.row.Older || c.rows == 1):
@@ -118,7 +126,11 @@ func (c *cursor) read() (more bool, err error) {
 	case c.rows > file.Rows:
 		return false, fmt.Errorf("it has more than its declared %d rows", file.Rows)
 	}
-	c.lastKey, c.started = append(c.lastKey[:0], c.row.Key...), true
+	c.lastKey = append(slices.Grow(c.lastKey[:shared], len(key)-shared+keyPadding), key[shared:]...)
+	if c.code = sameAsBase; order != 0 || !c.started {
+		c.code = codeOf(c.lastKey, shared)
+	}
+	c.started = true
 	c.hash = c.row.Hash()
 	c.digest += c.hash
 	return true, nil

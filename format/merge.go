@@ -1,10 +1,7 @@
 package format
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
-	"math"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -37,7 +34,7 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 		width:  r.store.width(), dropTombstones: task.Job.GetMayDropTombstones(),
 	}
 	m.learner, _ = out.codec.(Learner)
-	if err := m.run(task.Job.GetInputs(), out.Add); err != nil {
+	if err := m.run(task.Job.GetInputs(), out.addHashed); err != nil {
 		return worker.Result{}, err
 	}
 	files, err := out.EndRun()
@@ -56,7 +53,7 @@ type merge struct {
 }
 
 // run passes to emit, in key order, each row that the table's merge rule keeps. runs are oldest first.
-func (m *merge) run(runs []*tampv1.Run, emit func(*Row) error) error {
+func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) error {
 	if len(runs) == 0 {
 		return nil
 	}
@@ -90,8 +87,7 @@ func (m *merge) run(runs []*tampv1.Run, emit func(*Row) error) error {
 	return m.drain(cursors, emit)
 }
 
-func (m *merge) drain(cursors []cursor, emit func(*Row) error) error {
-	var lastKey []byte
+func (m *merge) drain(cursors []cursor, emit func(row *Row, hash uint64) error) error {
 	tree := newTournament(cursors)
 	for rows := uint64(0); !tree.winner().done; rows++ {
 		if rows%rowsPerReport == 0 {
@@ -102,88 +98,21 @@ func (m *merge) drain(cursors []cursor, emit func(*Row) error) error {
 		}
 		c := tree.winner()
 		switch {
-		case !m.appendOnly && rows > 0 && bytes.Equal(c.row.Key, lastKey):
+		case !m.appendOnly && tree.repeats():
 			m.drops.Overwritten++
 			m.drops.Digest += c.hash
 		case c.row.Deleted && m.dropTombstones:
 			m.drops.Tombstones++
 			m.drops.Digest += c.hash
 		default:
-			if err := emit(&c.row); err != nil {
+			if err := emit(&c.row, c.hash); err != nil {
 				return err
 			}
 		}
-		lastKey = append(lastKey[:0], c.row.Key...)
 		if err := c.next(); err != nil {
 			return err
 		}
 		tree.replay()
 	}
 	return nil
-}
-
-// tournament is a tree of losers. It finds the least row in one comparison a level, where a heap needs two.
-type tournament struct {
-	cursors []cursor
-	// nodes[0] is the winner. Each other holds the loser of a match; cursor i's first is at (len+i)/2.
-	nodes []player
-}
-
-type player struct {
-	// prefix is the start of the cursor's key. It settles most matches.
-	prefix uint64
-	cursor int
-}
-
-func newTournament(cursors []cursor) *tournament {
-	t := &tournament{cursors: cursors, nodes: make([]player, len(cursors))}
-	t.nodes[0] = t.play(1)
-	return t
-}
-
-func (t *tournament) winner() *cursor { return &t.cursors[t.nodes[0].cursor] }
-
-// play fills a subtree and returns its winner.
-func (t *tournament) play(node int) player {
-	if node >= len(t.nodes) {
-		return t.player(node - len(t.nodes))
-	}
-	a, b := t.play(2*node), t.play(2*node+1)
-	if t.beats(b, a) {
-		a, b = b, a
-	}
-	t.nodes[node] = b
-	return a
-}
-
-// replay finds the new winner after the last one moved.
-func (t *tournament) replay() {
-	p := t.player(t.nodes[0].cursor)
-	for node := (len(t.nodes) + p.cursor) / 2; node > 0; node /= 2 {
-		if t.beats(t.nodes[node], p) {
-			p, t.nodes[node] = t.nodes[node], p
-		}
-	}
-	t.nodes[0] = p
-}
-
-func (t *tournament) player(i int) player {
-	if t.cursors[i].done {
-		return player{math.MaxUint64, i}
-	}
-	var prefix [8]byte
-	copy(prefix[:], t.cursors[i].row.Key)
-	return player{binary.BigEndian.Uint64(prefix[:]), i}
-}
-
-func (t *tournament) beats(a, b player) bool {
-	if a.prefix != b.prefix {
-		return a.prefix < b.prefix
-	}
-	x, y := &t.cursors[a.cursor], &t.cursors[b.cursor]
-	if x.done || y.done {
-		return !x.done
-	}
-	order := bytes.Compare(x.row.Key, y.row.Key)
-	return order < 0 || order == 0 && a.cursor < b.cursor
 }

@@ -60,14 +60,19 @@ func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter,
 }
 
 // Add appends a row to the run. Keys must rise; in an append-only table they may also repeat.
-func (w *RunWriter) Add(row *Row) error {
-	if w.err == nil {
-		w.err = w.add(row)
+func (w *RunWriter) Add(row *Row) error { return w.addHashed(row, row.Hash()) }
+
+func (w *RunWriter) addHashed(row *Row, hash uint64) error {
+	if w.err != nil {
+		return w.err
+	}
+	if err := w.add(row, hash); err != nil {
+		w.err = err
 	}
 	return w.err
 }
 
-func (w *RunWriter) add(row *Row) error {
+func (w *RunWriter) add(row *Row, hash uint64) error {
 	if row.Deleted && w.appendOnly {
 		return fmt.Errorf("cannot delete key %.80q: the table is append only", row.Key)
 	}
@@ -98,7 +103,7 @@ func (w *RunWriter) add(row *Row) error {
 	file := w.files[len(w.files)-1]
 	file.Rows++
 	file.MaxKey = append(file.MaxKey[:0], row.Key...)
-	*file.Digest += row.Hash()
+	*file.Digest += hash
 	if row.Deleted {
 		*file.Tombstones++
 	}

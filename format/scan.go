@@ -36,7 +36,7 @@ func ScanRange(ctx context.Context, store worker.Store, f Format, table *tampv1.
 		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {
 			n++
 		}
-		err := m.run(overlapping(runs[:n], keys), func(row *Row) error {
+		err := m.run(overlapping(runs[:n], keys), func(row *Row, _ uint64) error {
 			if !keys.Overlaps(row.Key, row.Key) {
 				return nil
 			}

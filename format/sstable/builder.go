@@ -2,8 +2,9 @@ package sstable
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
+
+	"github.com/quarrystone/tamp/format/internal/prefix"
 )
 
 // A blockBuilder makes what blockEntries reads.
@@ -24,7 +25,7 @@ func (b *blockBuilder) add(key []byte, trailerLength int, trailer uint64, value 
 	if b.untilRestart == 0 {
 		b.restarts, b.untilRestart = binary.LittleEndian.AppendUint32(b.restarts, uint32(at)), b.perRestart
 	} else {
-		shared = sharedPrefix(b.lastKey, key)
+		shared = prefix.Shared(b.lastKey, key)
 	}
 	b.untilRestart--
 	own := key[shared:]
@@ -54,17 +55,4 @@ func (b *blockBuilder) finish() []byte {
 	}
 	b.bytes = binary.LittleEndian.AppendUint32(append(b.bytes, b.restarts...), uint32(len(b.restarts)/4))
 	return b.bytes
-}
-
-func sharedPrefix(a, b []byte) int {
-	n, i := min(len(a), len(b)), 0
-	for ; i+8 <= n; i += 8 {
-		if differ := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); differ != 0 {
-			return i + bits.TrailingZeros64(differ)/8
-		}
-	}
-	for i < n && a[i] == b[i] {
-		i++
-	}
-	return i
 }
