@@ -3,6 +3,7 @@ package format
 import (
 	"context"
 
+	"github.com/quarrystone/tamp/format/internal/readback"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -16,6 +17,7 @@ func Merger(f Format) worker.Merger { return &merger{format: f} }
 type merger struct {
 	format Format
 	store  distance
+	sample readback.Sample
 }
 
 func (*merger) HonoursCuts() {}
@@ -29,6 +31,8 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	if whole, ok := out.codec.(FileMerger); ok {
 		return r.mergeFiles(ctx, task, whole)
 	}
+	rule := uint64(task.Table.GetMergeRule())
+	out.readsBack = r.sample.IsDue(rule)
 	m := &merge{
 		source: source{ctx: ctx, task: task, codec: out.codec, appendOnly: out.appendOnly, distance: &r.store},
 		width:  r.store.width(), dropTombstones: task.Job.GetMayDropTombstones(),
@@ -38,6 +42,9 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 		return worker.Result{}, err
 	}
 	files, err := out.EndRun()
+	if out.readsBack && len(files) > 0 {
+		r.sample.Passed(rule)
+	}
 	return worker.Result{Files: files, Drops: &m.drops}, err
 }
 

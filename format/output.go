@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -24,6 +25,8 @@ type RunWriter struct {
 	targetBytes uint64
 	// cuts are the job's cut keys that are above every key so far.
 	cuts Cuts
+	// readsBack is set if each file is read again before it is uploaded.
+	readsBack bool
 	// named counts the files of all runs, so that no name is used twice.
 	named int
 	err   error
@@ -129,12 +132,43 @@ func (w *RunWriter) endFile() error {
 	if err := w.writer.Close(); err != nil {
 		return err
 	}
+	if w.readsBack {
+		err := w.readBack(out, file)
+		if _, own := errors.AsType[*worker.ScratchError](err); own {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
+		}
+	}
 	stored, err := out.Finish(w.ctx)
 	if err != nil {
 		return err
 	}
 	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
 	return nil
+}
+
+// readBack requires a finished file to hold the rows that were added to it.
+func (w *RunWriter) readBack(out *worker.Output, file *tampv1.File) (err error) {
+	defer survive(&err)
+	reader, err := w.codec.NewReader(out, out.Size())
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	found := &tampv1.File{MinKey: file.MinKey, Digest: new(uint64)}
+	for row := new(Row); ; found.Rows++ {
+		if err := reader.Next(row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
+			return CheckFile(file, found)
+		} else if err != nil {
+			return err
+		}
+		if bytes.Compare(row.Key, found.MaxKey) < 0 {
+			return fmt.Errorf("row %d is out of key order", found.Rows+1)
+		}
+		found.MaxKey = append(found.MaxKey[:0], row.Key...)
+		*found.Digest += row.Hash()
+	}
 }
 
 // EndRun returns the run's files once all are in the store. A later Add starts another run.

@@ -27,10 +27,13 @@ func (o *Output) Write(p []byte) (int, error) {
 // Size returns the bytes written so far.
 func (o *Output) Size() int64 { return o.scratch.Size() }
 
+// ReadAt reads what has been written. It implements [io.ReaderAt].
+func (o *Output) ReadAt(p []byte, offset int64) (int, error) { return o.scratch.ReadAt(p, offset) }
+
 // Finish uploads and closes the output. It returns a file with its path, size and checksum, for the caller to complete.
 func (o *Output) Finish(ctx context.Context) (*tampv1.File, error) {
 	defer o.Close()
-	return o.task.Upload(ctx, o.name, io.NewSectionReader(o.scratch, 0, o.Size()), o.Size())
+	return o.task.Upload(ctx, o.name, io.NewSectionReader(o, 0, o.Size()), o.Size())
 }
 
 // Close frees the output's memory and disk. It may follow Finish.

@@ -1,0 +1,39 @@
+// Package readback chooses the jobs whose outputs are read again before they commit.
+//
+// Digests are taken of the rows that are given to a writer, so they cannot show its bugs. Reading an output back can,
+// and costs about a third of a merge. So it is done until one job of each kind has passed, and then for a sample.
+package readback
+
+import (
+	"math/rand/v2"
+	"sync"
+)
+
+const (
+	oneIn = 32
+	// With more kinds than this, each is read back again.
+	maxKinds = 1 << 16
+)
+
+// A Sample remembers the kinds of job, such as schemas, that have passed. The zero value is ready for concurrent use.
+type Sample struct {
+	mu     sync.Mutex
+	passed map[uint64]bool
+}
+
+// IsDue reports whether a job that is starting should read its outputs back.
+func (s *Sample) IsDue(kind uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.passed[kind] || rand.N(oneIn) == 0
+}
+
+// Passed notes that a job's outputs were read back, and were right.
+func (s *Sample) Passed(kind uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.passed == nil || len(s.passed) >= maxKinds {
+		s.passed = map[uint64]bool{}
+	}
+	s.passed[kind] = true
+}
