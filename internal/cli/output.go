@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
 
@@ -38,6 +38,16 @@ func printable(s string) string {
 	return b.String()
 }
 
+// isPlain reports whether text is all printable ASCII, as nearly all is.
+func isPlain(text []byte) bool {
+	for _, b := range text {
+		if b < ' ' || b > '~' {
+			return false
+		}
+	}
+	return true
+}
+
 func unsafeRune(r rune) bool {
 	return unicode.IsControl(r) || unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
@@ -53,72 +63,55 @@ func printableLines(s string) string {
 
 // printJSON writes one line. Messages of the API have the field names of their .proto files.
 func printJSON(w io.Writer, value any) error {
+	line, err := appendJSON(nil, value)
+	if err == nil {
+		_, err = w.Write(line)
+	}
+	return err
+}
+
+var protoJSONOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+func appendJSON(lines []byte, value any) (_ []byte, err error) {
+	start := len(lines)
 	if message, ok := value.(proto.Message); ok {
+		if plain, ok := appendPlainMessage(lines, message.ProtoReflect()); ok {
+			return endJSONLine(plain, start), nil
+		}
 		value = protoJSON{message}
 	}
-	var encoded strings.Builder
-	encoder := json.NewEncoder(&encoded)
+	buffer := bytes.NewBuffer(lines)
+	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
+	err = encoder.Encode(value)
+	lines = bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+	if err != nil {
+		return nil, err
 	}
-	// JSON lets DEL, the C1 controls and direction characters through as they are.
-	var line strings.Builder
-	for _, r := range encoded.String() {
-		if r != '\n' && unsafeRune(r) {
-			fmt.Fprintf(&line, `\u%04x`, r)
-		} else {
-			line.WriteRune(r)
+	return endJSONLine(lines, start), nil
+}
+
+// endJSONLine escapes DEL, the C1 controls and direction characters from start on, since JSON lets them through as they are.
+func endJSONLine(lines []byte, start int) []byte {
+	if !isPlain(lines[start:]) {
+		object := string(lines[start:])
+		lines = lines[:start]
+		for _, r := range object {
+			if unsafeRune(r) {
+				lines = fmt.Appendf(lines, `\u%04x`, r)
+			} else {
+				lines = utf8.AppendRune(lines, r)
+			}
 		}
 	}
-	_, err := io.WriteString(w, line.String())
-	return err
+	return append(lines, '\n')
 }
 
 // protoJSON lets a message of the API be a field of another JSON value.
 type protoJSON struct{ proto.Message }
 
 func (m protoJSON) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
-}
-
-// grid prints aligned columns.
-type grid struct {
-	w    *tabwriter.Writer
-	rows int
-	err  error
-}
-
-// Columns are aligned this many rows at a time, so that a long listing streams.
-const gridRowsMax = 1000
-
-func newGrid(w io.Writer, heading ...any) *grid {
-	g := &grid{w: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
-	if len(heading) > 0 {
-		g.row(heading...)
-	}
-	return g
-}
-
-func (g *grid) row(cells ...any) {
-	texts := make([]string, len(cells))
-	for i, cell := range cells {
-		texts[i] = printable(fmt.Sprint(cell))
-	}
-	if g.err == nil {
-		_, g.err = io.WriteString(g.w, strings.TrimRight(strings.Join(texts, "\t"), "\t")+"\n")
-	}
-	if g.rows++; g.rows%gridRowsMax == 0 && g.err == nil {
-		g.err = g.w.Flush()
-	}
-}
-
-// flush returns the first error of any row.
-func (g *grid) flush() error {
-	if g.err != nil {
-		return g.err
-	}
-	return g.w.Flush()
+	return protoJSONOptions.Marshal(m.Message)
 }
 
 func count[N int | int64 | uint64](n N) string { return humanize.Comma(int64(n)) }
@@ -143,10 +136,18 @@ func yesNo(b bool) string {
 	return "no"
 }
 
-func printJSONLines[M proto.Message](w io.Writer, messages []M) error {
-	for _, message := range messages {
-		if err := printJSON(w, message); err != nil {
+func printJSONLines[M proto.Message](w io.Writer, messages []M) (err error) {
+	const writeBytes = 64 << 10
+	var lines []byte
+	for i, message := range messages {
+		if lines, err = appendJSON(lines, message); err != nil {
 			return err
+		}
+		if len(lines) >= writeBytes || i == len(messages)-1 {
+			if _, err := w.Write(lines); err != nil {
+				return err
+			}
+			lines = lines[:0]
 		}
 	}
 	return nil

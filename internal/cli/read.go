@@ -1,15 +1,17 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -81,7 +83,15 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 					g = newGrid(out.stdout, "PARTITION", "WINDOW", "RUN", "ROWS", "SIZE", "MIN KEY", "MAX KEY", "PATH")
 				}
 				for _, f := range run.Files {
-					g.row(cmp.Or(run.Partition, "-"), run.Window, run.Position, count(f.Rows), byteSize(f.Bytes), string(f.MinKey), string(f.MaxKey), f.Path)
+					for _, text := range [...]string{
+						cmp.Or(run.Partition, "-"), strconv.FormatInt(run.Window, 10), strconv.FormatUint(run.Position, 10), count(f.Rows), byteSize(f.Bytes).String(),
+					} {
+						addCell(g, text)
+					}
+					addCell(g, f.MinKey)
+					addCell(g, f.MaxKey)
+					addCell(g, f.Path)
+					g.endRow()
 				}
 			}
 			return nil
@@ -108,21 +118,27 @@ func (*scanCmd) Help() string {
 	return "Rows are of one version of the table: by partition, then window, then key. \"tamp put\" reads what --json prints. A Parquet table's rows are always JSON, a field for each column."
 }
 
-// scannedRow has the fields that put reads. Bytes that are not UTF-8 go in base64.
-type scannedRow struct {
-	Partition   string  `json:"partition,omitempty"`
-	Window      int64   `json:"window,omitempty"`
-	Key         *string `json:"key,omitempty"`
-	KeyBase64   []byte  `json:"key_base64,omitempty"`
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
+// appendRowJSON gives a row the fields that put reads.
+func appendRowJSON(line []byte, cell *tampv1.Run, row *format.Row) []byte {
+	start := len(line)
+	line = append(line, '{')
+	if cell.Partition != "" {
+		line = append(appendField(line, "partition", []byte(cell.Partition)), ',')
+	}
+	if cell.Window != 0 {
+		line = append(strconv.AppendInt(append(line, `"window":`...), cell.Window, 10), ',')
+	}
+	line = append(appendField(line, "key", row.Key), ',')
+	return endJSONLine(append(appendField(line, "value", row.Value), '}'), start)
 }
 
-func textOrBytes(b []byte) (*string, []byte) {
-	if utf8.Valid(b) {
-		return new(string(b)), nil
+// appendField puts bytes that are not UTF-8 in base64, under a name that says so.
+func appendField(line []byte, name string, content []byte) []byte {
+	line = append(append(line, '"'), name...)
+	if quoted, err := jsontext.AppendQuote(append(line, `":`...), content); err == nil {
+		return quoted
 	}
-	return nil, b
+	return append(base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), content), '"')
 }
 
 var errEnoughRows = errors.New("enough rows")
@@ -190,11 +206,11 @@ func (c *scanCmd) scanError(out *console, snapshot *client.Snapshot, rows uint64
 func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow func(*tampv1.Run, *format.Row) error, end func(failed bool) error) {
 	if c.JSON {
 		w := &unfinishedLines{out: out.stdout}
+		var line []byte
 		return func(cell *tampv1.Run, row *format.Row) error {
-			line := scannedRow{Partition: cell.Partition, Window: cell.Window}
-			line.Key, line.KeyBase64 = textOrBytes(row.Key)
-			line.Value, line.ValueBase64 = textOrBytes(row.Value)
-			return printJSON(w, line)
+			line = appendRowJSON(line[:0], cell, row)
+			_, err := w.Write(line)
+			return err
 		}, w.end
 	}
 	// A table that uses no cells is shown without their two columns.
@@ -202,10 +218,15 @@ func (c *scanCmd) printer(out *console, snapshot *client.Snapshot) (printRow fun
 	if slices.ContainsFunc(snapshot.Runs, func(run *tampv1.Run) bool { return run.Partition != "" || run.Window != 0 }) {
 		skip = 0
 	}
-	w := bufio.NewWriter(out.stdout)
-	g := newGrid(w, []any{"PARTITION", "WINDOW", "KEY", "VALUE"}[skip:]...)
+	g := newGrid(out.stdout, []any{"PARTITION", "WINDOW", "KEY", "VALUE"}[skip:]...)
 	return func(cell *tampv1.Run, row *format.Row) error {
-		g.row([]any{cmp.Or(cell.Partition, "-"), cell.Window, string(row.Key), string(row.Value)}[skip:]...)
+		if skip == 0 {
+			addCell(g, cmp.Or(cell.Partition, "-"))
+			addCell(g, strconv.FormatInt(cell.Window, 10))
+		}
+		addCell(g, row.Key)
+		addCell(g, row.Value)
+		g.endRow()
 		return g.err
-	}, func(bool) error { return errors.Join(g.flush(), w.Flush()) }
+	}, func(bool) error { return g.flush() }
 }

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func FuzzARunIsPrintedAsProtojsonPrintsIt(f *testing.F) {
+	file := &tampv1.File{Path: "a \"<é>\"\n\x01", Bytes: 1<<64 - 1, MinKey: []byte{0xff}, Digest: new(uint64), Checksum: new(uint32(7))}
+	seed, _ := proto.Marshal(&tampv1.Run{Partition: "p", Window: -1, Files: []*tampv1.File{file, {}}})
+	f.Add(seed)
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		run := &tampv1.Run{}
+		if proto.Unmarshal(encoded, run) != nil {
+			return
+		}
+		want, err := protoJSONOptions.Marshal(run)
+		if err == nil {
+			err = (*jsontext.Value)(&want).Compact()
+		}
+		if got, ok := appendPlainMessage(nil, run.ProtoReflect()); err != nil || ok && string(got) != string(want) {
+			t.Errorf("got %s, want %s: %v", got, want, err)
+		}
+	})
+}
