@@ -1,8 +1,10 @@
 """Appends Arrow tables to Tamp's Parquet tables, and reads pinned snapshots of them. See docs/python.md."""
 
+from ._cells import windows_of
 from ._client import Client
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError
+from ._follow import Follower
 from ._snapshot import File, Snapshot
 
 __all__ = [
@@ -13,7 +15,9 @@ __all__ = [
     "Error",
     "File",
     "FlushError",
+    "Follower",
     "NoVerdictError",
     "RefusedError",
     "Snapshot",
+    "windows_of",
 ]

@@ -3,22 +3,25 @@ import os
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Self
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
-from ._columns import Columns, admit, columns_in, columns_of, schema_of
+from ._cells import Partitions, Windows, by_cell
+from ._columns import columns_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError, flush
+from ._follow import Follower
+from ._keys import Key
 from ._lease import Grant, Lease
+from ._listing import Selection, columns_of_files, table_path
 from ._marks import has_categories_in_data
 from ._nodes import Message, Nodes
 from ._options import Options
 from ._rows import as_table, fit_nulls
-from ._run import SortedRows, sort_types
-from ._snapshot import File, Snapshot
-from ._store import Store, Stores, checksum
+from ._run import Part, SortedRows, sort_types
+from ._snapshot import Snapshot
+from ._store import Stores, checksum
 
 # Those of "tamp up".
 _DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
@@ -90,20 +93,20 @@ class Client:
 
     def _declare(self, table: str, options: Options) -> None:
         while True:
-            current = self._nodes.call("GET", _path(table))["table"]
+            current = self._nodes.call("GET", table_path(table))["table"]
             declared = found = Options.of_table(current["spec"])
             if declared.sort_by != options.sort_by:
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
             if not declared.columns and int(current["files"]):
                 with self.snapshot(table) as snapshot:
-                    columns = _columns_of_files(snapshot.files, snapshot._store)
+                    columns = columns_of_files(snapshot.files, snapshot._store)
                 found = replace(declared, columns=columns, marks=options.marks)
             wider = found.admit(options)
             if wider == declared:
                 return
             change = {"id": current["id"], "revision": current["revision"]}
             try:
-                self._nodes.call("PATCH", _path(table), change | {"format_options": wider.text()})
+                self._nodes.call("PATCH", table_path(table), change | {"format_options": wider.text()})
                 return
             except RefusedError as refusal:
                 if refusal.code != "CONFLICT":
@@ -111,7 +114,7 @@ class Client:
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""
-        return int(self._nodes.call("GET", _path(table) + "?" + urlencode({"producer": producer}))["sequence"])
+        return int(self._nodes.call("GET", table_path(table) + "?" + urlencode({"producer": producer}))["sequence"])
 
     def append(
         self,
@@ -120,11 +123,12 @@ class Client:
         *,
         producer: str = "",
         sequence: int = 0,
-        partition: str = "",
-        window: int = 0,
+        partition: Partitions = "",
+        window: Windows = 0,
     ) -> Appended:
         """Sorts the rows and adds them in one transaction.
 
+        partition and window are each one value, or a column with one for each row, such as windows_of makes.
         With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
         """
         append = Append(table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
@@ -149,28 +153,22 @@ class Client:
         return appended
 
     def _write(self, lease: Grant, append: Append) -> list[Message]:
+        """Uploads one run for each cell that has rows."""
         if not append.rows.num_rows:
             return []
-        return [{"partition": append.partition, "window": append.window, "files": self._upload(lease, append.rows)}]
-
-    def _upload(self, lease: Grant, rows: pa.Table) -> list[Message]:
         spec = lease.granted["table"]
         declared = Options.of_table(spec)
-        rows = fit_nulls(rows, declared.columns)
+        rows = fit_nulls(append.rows, declared.columns)
         own = Options.of_rows(declared.sort_by, rows)
         # Declarations only grow, so rows that fit the lease's spec fit every later one.
         adds_columns = declared.admit(own) != declared
-        files: list[Message] = []
+        target_bytes = int(spec["policy"]["target_file_bytes"])
+        runs: list[Message] = []
         try:
-            for part in SortedRows(rows, own.columns, own.sort_by).parts(int(spec["policy"]["target_file_bytes"])):
-                path = f"{lease.granted['prefix']}{len(files)}.parquet"
-                self._stores.of(lease.granted).put(path, part.data)
-                lease.progress += 1
-                first, last = (base64.b64encode(key).decode() for key in (part.min_key, part.max_key))
-                files.append(
-                    {"path": path, "bytes": len(part.data), "rows": part.rows, "min_key": first, "max_key": last}
-                    | {"checksum": checksum(part.data), "tombstones": 0}
-                )
+            for partition, window, cell in by_cell(rows, append.partition, append.window):
+                parts = SortedRows(cell, own.columns, own.sort_by).parts(target_bytes)
+                files = [self._upload(lease, f"{len(runs)}-{i}.parquet", part) for i, part in enumerate(parts)]
+                runs.append({"partition": partition, "window": window, "files": files})
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
                 self._declare(spec["name"], own)
@@ -178,7 +176,21 @@ class Client:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
         except NoVerdictError as error:
             raise Error(f"nothing was added: {error}") from None
-        return files
+        return runs
+
+    def _upload(self, lease: Grant, name: str, part: Part) -> Message:
+        path = lease.granted["prefix"] + name
+        self._stores.of(lease.granted).put(path, part.data)
+        lease.progress += 1
+        return {
+            "path": path,
+            "bytes": len(part.data),
+            "rows": part.rows,
+            "min_key": base64.b64encode(part.min_key).decode(),
+            "max_key": base64.b64encode(part.max_key).decode(),
+            "checksum": checksum(part.data),
+            "tombstones": 0,
+        }
 
     def snapshot(
         self,
@@ -187,49 +199,38 @@ class Client:
         partition: str | None = None,
         min_window: int | None = None,
         max_window: int | None = None,
+        key: Key = None,
+        min_key: Key = None,
+        max_key: Key = None,
         backup: str | None = None,
     ) -> Snapshot:
         """Pins and lists a version that has every append acknowledged so far. Close it when done.
 
+        A key is a value of the first sort column, or a tuple for the first few. Ranges include both ends.
         With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
         """
         if backup == "":
             raise ValueError('backup is an id, or "latest"')
-        filters = {"partition": partition, "min_window": min_window, "max_window": max_window, "backup": backup}
-        query = urlencode({name: value for name, value in filters.items() if value is not None})
-        pin = None if backup else Lease(self._nodes, _path(table) + "/pins")
+        if key is not None:
+            if min_key is not None or max_key is not None:
+                raise ValueError("give key, or else min_key and max_key")
+            min_key = max_key = key
+        selection = Selection(table, partition, min_window, max_window, min_key, max_key)
+        pin = None if backup else Lease(self._nodes, table_path(table) + "/pins")
         try:
-            parts = [line["result"] for line in self._nodes.stream("GET", f"{_path(table)}/files?{query}")]
+            path = selection.path(backup=backup) if backup else selection.path()
+            parts = [line["result"] for line in self._nodes.stream("GET", path)]
             store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
             if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
-            files = [
-                File(
-                    f"{store.bucket}/{f['path']}", int(f["bytes"]), int(f["rows"]), run["partition"], int(run["window"])
-                )
-                for part in parts
-                for run in part["runs"]
-                for f in run["files"]
-            ]
-            declared = Options.of_table(listed["spec"]).columns or _columns_of_files(files, store)
-            return Snapshot(pin, store, table, int(listed["version"]), schema_of(declared), files)
+            return selection.snapshot(listed, [run for part in parts for run in part["runs"]], store, pin)
         except BaseException:
             if pin:
                 pin.close()
             raise
 
-
-def _columns_of_files(files: Sequence[File], store: Store) -> Columns:
-    """Reads every footer. Only a table whose files were committed with no columns declared needs this."""
-    columns: Columns = {}
-    for file in files:
-        try:
-            columns = admit(columns, columns_in(pq.read_metadata(file.path, filesystem=store.filesystem)))
-        except (BadDataError, OSError, pa.ArrowInvalid) as error:
-            raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
-    return columns
-
-
-def _path(table: str) -> str:
-    # A bare "." or ".." would be taken for a step in the path.
-    return "/v1/tables/" + quote(table, safe="").replace(".", "%2E")
+    def follow(
+        self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None
+    ) -> Follower:
+        """Returns a follower, which gives a snapshot of each new version and fetches only what changed."""
+        return Follower(self._nodes, self._stores, Selection(table, partition, min_window, max_window))

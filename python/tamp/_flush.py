@@ -9,6 +9,7 @@ from dataclasses import KW_ONLY, dataclass
 
 import pyarrow as pa
 
+from ._cells import Partitions, Windows
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
@@ -29,8 +30,8 @@ class Append:
     _: KW_ONLY
     producer: str = ""
     sequence: int = 0
-    partition: str = ""
-    window: int = 0
+    partition: Partitions = ""
+    window: Windows = 0
 
     def __post_init__(self) -> None:
         if bool(self.producer) != bool(self.sequence):

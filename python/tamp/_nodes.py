@@ -73,9 +73,9 @@ class Nodes:
         return self.stream(method, path, body, timeout)[0]
 
     def stream(
-        self, method: str, path: str, body: Message | None = None, timeout: float | None = None
+        self, method: str, path: str, body: Message | None = None, timeout: float | None = None, wait: float = 0
     ) -> list[Message]:
-        """Asks one node after another, until one gives a whole answer."""
+        """Asks one node after another, until one gives a whole answer. wait is how long it may rightly be silent."""
         payload = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + (timeout or self.timeout)
         at, failures = self._preferred, 0
@@ -87,7 +87,7 @@ class Nodes:
             try:
                 if not self._cluster:
                     self._survey(patience)
-                answer = self._ask(address, method, path, payload, patience, self._cluster)
+                answer = self._ask(address, method, path, payload, patience + wait, self._cluster)
             except Error as error:
                 # A refusal of a repeated commit says nothing about the earlier tries.
                 if failures and path == "/v1/batch":

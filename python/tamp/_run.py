@@ -52,10 +52,7 @@ class SortedRows:
             pa.table([_quick_to_compare(column) for column in keys], names), [(name, "ascending") for name in names]
         )
         self._keys = keys
-        # Arrow cannot reorder views.
-        fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
-        if any(map(_is_view, rows.schema)):
-            rows = rows.cast(pa.schema(fields, rows.schema.metadata))
+        rows = without_views(rows)
         # A column with no type is left out, and so reads as null whatever type it gets later.
         untyped = [name for name, text in columns.items() if text == UNTYPED]
         self._rows = rows.drop_columns(untyped).take(self._order)
@@ -80,6 +77,14 @@ class SortedRows:
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     writer.write_table(self._rows.slice(group, end - group))
             yield Part(sink.getvalue(), end - start, self._key(start), self._key(end - 1))
+
+
+def without_views(rows: pa.Table) -> pa.Table:
+    """Arrow cannot reorder views."""
+    if not any(map(_is_view, rows.schema)):
+        return rows
+    fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
+    return rows.cast(pa.schema(fields, rows.schema.metadata))
 
 
 def _leaves_with_true_bounds(rows: pa.Table) -> list[str] | bool:
@@ -138,6 +143,12 @@ def _longest_key(keys: Sequence[pa.ChunkedArray]) -> int:
     for column in keys[1:]:
         total = pc.add(total, lengths(column))
     return int(pc.max(total).as_py())
+
+
+def encode_value(value: pa.Scalar) -> bytes:
+    """Returns one sort column's part of a key."""
+    stored = _as_stored(pa.chunked_array([pa.repeat(value, 1)]), value.type)
+    return _encode(stored[0].as_py(), stored.type)
 
 
 def _encode(value: Any, kind: pa.DataType) -> bytes:

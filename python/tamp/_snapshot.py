@@ -1,5 +1,5 @@
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Protocol, Self
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -7,7 +7,6 @@ import pyarrow.dataset as ds
 from ._dataset import files_dataset
 from ._duckdb import duckdb_relation, duckdb_schema
 from ._errors import Error
-from ._lease import Lease
 from ._store import Store
 
 if TYPE_CHECKING:
@@ -25,11 +24,28 @@ class File:
     window: int
 
 
+class Hold(Protocol):
+    """What keeps a snapshot's files in the store."""
+
+    @property
+    def lost(self) -> str | None:
+        """Why it no longer does."""
+
+    def close(self) -> None: ...
+
+
 class Snapshot:
     """One version of a table, from Client.snapshot. Its files stay in the store until it is closed."""
 
     def __init__(
-        self, pin: Lease | None, store: Store, table: str, version: int, schema: pa.Schema, files: list[File]
+        self,
+        hold: Hold | None,
+        store: Store,
+        table: str,
+        version: int,
+        schema: pa.Schema,
+        files: list[File],
+        rows: ds.Expression | None,
     ) -> None:
         self.table = table
         self.version = version
@@ -38,7 +54,9 @@ class Snapshot:
         self.filesystem = store.filesystem
         self._store = store
         # A snapshot of a backup has none.
-        self._pin = pin
+        self._hold = hold
+        # The files reach beyond a range of keys.
+        self._rows = rows
         self._closed = False
 
     def dataset(self) -> ds.Dataset:
@@ -46,11 +64,12 @@ class Snapshot:
         return self._dataset(self.schema)
 
     def _dataset(self, schema: pa.Schema) -> ds.Dataset:
-        lost = self._pin and self._pin.lost
+        lost = self._hold and self._hold.lost
         if self._closed or lost:
-            cause = "is closed" if self._closed else f"lost its pin ({lost})"
+            cause = "is closed" if self._closed else f"is no longer held ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
-        return files_dataset(((file.path, file.bytes) for file in self.files), schema, self.filesystem)
+        dataset = files_dataset(((file.path, file.bytes) for file in self.files), schema, self.filesystem)
+        return dataset if self._rows is None else dataset.filter(self._rows)
 
     def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
         """Makes the table a view in the connection, by default a new one that downloads no extension."""
@@ -63,13 +82,13 @@ class Snapshot:
 
     def close(self) -> None:
         self._closed = True
-        if self._pin:
-            self._pin.close()
+        if self._hold:
+            self._hold.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        if error and self._pin and self._pin.lost:
-            error.add_note(f"The snapshot had lost its pin ({self._pin.lost}), so its files may be gone.")
+        if error and self._hold and self._hold.lost:
+            error.add_note(f"The snapshot was no longer held ({self._hold.lost}), so its files may be gone.")
         self.close()

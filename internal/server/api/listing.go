@@ -39,7 +39,9 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 			var update catalog.Update
 			head := &tampv1.Listing{}
 			if req.Follow || req.Since != "" {
-				update, head.DeleteDelayMs, err = s.awaitUpdate(ctx, shard, req, stream.Send)
+				var settings *tampv1.Settings
+				update, settings, err = s.awaitUpdate(ctx, shard, req, stream.Send)
+				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
 			} else {
 				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.Image() })
 			}
@@ -56,35 +58,35 @@ type changeSignal chan struct{}
 func (s changeSignal) Fire() { close(s) }
 
 // awaitUpdate returns once the table is not at the request's cursor, or the wait is over.
-func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, deleteDelayMs uint64, err error) {
+func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, settings *tampv1.Settings, err error) {
 	since, err := catalog.ParseCursor(req.Since)
 	if err != nil {
-		return update, deleteDelayMs, badRequest(err)
+		return update, settings, badRequest(err)
 	}
 	if req.WaitMs > maxFollowWaitMs {
-		return update, deleteDelayMs, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
+		return update, settings, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
 	}
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {
 		changed := make(changeSignal)
 		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
-			update, deleteDelayMs = c.Follow(t, since), c.Settings().GetDeleteDelayMs()
+			update, settings = c.Follow(t, since), c.Settings()
 			changed, _ = t.Signal(changed).(changeSignal)
 		})
 		left := time.Until(end)
 		if err != nil || update.Cursor != since || left <= 0 {
-			return update, deleteDelayMs, err
+			return update, settings, err
 		}
 		if relayed(ctx) != "" {
 			if err := send(&tampv1.Listing{}); err != nil {
-				return update, deleteDelayMs, err
+				return update, settings, err
 			}
 		}
 		select {
 		case <-changed:
 		case <-time.After(min(left, followRecheck)):
 		case <-ctx.Done():
-			return update, deleteDelayMs, statusOfFault(ctx.Err())
+			return update, settings, statusOfFault(ctx.Err())
 		}
 	}
 }

@@ -698,8 +698,9 @@ type Listing struct {
 	Sequences []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
 	// In the first part, for a follower: how long after the request was sent the listing's files are sure to stay.
 	DeleteDelayMs uint64 `protobuf:"varint,90,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
-	// In the first part of a backup's listing: the backup's id, and the store that its files are in.
-	Backup        string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
+	// In the first part of a backup's listing: the backup's id.
+	Backup string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
+	// In the first part, for a follower or a backup: the store that the files are in.
 	Store         *Store `protobuf:"bytes,121,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

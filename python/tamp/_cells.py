@@ -1,0 +1,80 @@
+"""Divides an append's rows among cells."""
+
+import datetime as dt
+import operator
+from collections.abc import Iterator, Sequence
+from typing import Any, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._errors import BadDataError
+from ._run import without_views
+
+# One for all the rows, or one for each.
+Partitions: TypeAlias = "str | Sequence[str] | pa.Array | pa.ChunkedArray"
+Windows: TypeAlias = "int | Sequence[int] | pa.Array | pa.ChunkedArray"
+
+_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa.Array | pa.ChunkedArray":
+    """Returns the window of each timestamp: its start, in Unix seconds. Windows are counted from 1970, in UTC."""
+    seconds, rest = divmod(length, dt.timedelta(seconds=1))
+    if seconds < 1 or rest:
+        raise ValueError(f"a window is a whole number of seconds long, and not {length}")
+    if not pa.types.is_timestamp(times.type):
+        raise BadDataError(f"the times are {times.type}, and must be timestamps")
+    ticks, step = times.cast(pa.int64()), seconds * _PER_SECOND[times.type.unit]
+    # Arrow divides towards zero, which would put a time before 1970 in the next window.
+    number = pc.divide(ticks, step)
+    number = pc.subtract(number, pc.less(ticks, pc.multiply(number, step)).cast(pa.int64()))
+    return pc.multiply(number, seconds)
+
+
+def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[tuple[str, int, pa.Table]]:
+    """Yields each cell that has rows, with its rows in the order in which they were given."""
+    if not rows.num_rows:
+        return
+    if isinstance(partition, str) and _is_one(window):
+        yield partition, _one_window(window), rows
+        return
+    partitions = pa.repeat(partition, len(rows)) if isinstance(partition, str) else partition
+    windows = pa.repeat(_one_window(window), len(rows)) if _is_one(window) else window
+    cells = pa.table(
+        {
+            "partition": _column("partition", partitions, len(rows), pa.string()),
+            "window": _column("window", windows, len(rows), pa.int64()),
+            "row": pa.arange(0, len(rows)),
+        }
+    )
+    rows = without_views(rows)
+    groups = cells.group_by(["partition", "window"], use_threads=False).aggregate([("row", "list")])
+    for name, number, members in zip(groups["partition"], groups["window"], groups["row_list"], strict=True):
+        yield name.as_py(), number.as_py(), rows.take(members.values)
+
+
+def _is_one(window: Any) -> bool:
+    return not hasattr(window, "__len__")
+
+
+def _one_window(window: Any) -> int:
+    try:
+        return operator.index(window)
+    except TypeError:
+        raise BadDataError(f"the window is {window!r}, and must be a whole number such as Unix seconds") from None
+
+
+def _column(what: str, values: Any, count: int, kind: pa.DataType) -> pa.ChunkedArray:
+    try:
+        column = values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([pa.array(values)])
+    except (pa.ArrowException, TypeError) as error:
+        raise BadDataError(f"give one {what}, or one for each row: {error}") from error
+    found = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    is_text = found in (pa.string(), pa.large_string(), pa.string_view())
+    # A timestamp would cast to its own unit, which need not be seconds.
+    if not (is_text if kind == pa.string() else pa.types.is_integer(found)):
+        raise BadDataError(f"each {what} must be {kind}, and these are {found}; windows_of makes windows of times")
+    if len(column) != count or column.null_count:
+        raise BadDataError(f"there are {count} rows, and {len(column) - column.null_count} {what}s that are not null")
+    return column.cast(kind)

@@ -1,0 +1,63 @@
+"""A range of a table's sort order, as a choice of files and as a filter of rows."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._errors import BadDataError
+from ._options import Options
+from ._run import encode_value, sort_types
+
+# One value, or a tuple of values, for the first of a table's sort columns.
+Key = Any
+
+
+class KeyRange:
+    """Both ends are included. An end that gives only some of the columns covers every row that starts so."""
+
+    def __init__(self, options: Options, min_key: Key, max_key: Key) -> None:
+        low, high = _scalars(options, min_key), _scalars(options, max_key)
+        self._min = b"".join(map(encode_value, low))
+        # The next column of a key starts with 00 or 01.
+        self._max = b"".join(map(encode_value, high)) + b"\xff"
+        self.filter = _bound(options.sort_by, low, at_least=True) & _bound(options.sort_by, high, at_least=False)
+
+    def overlaps(self, first: bytes, last: bytes) -> bool:
+        return last >= self._min and first <= self._max
+
+
+def _scalars(options: Options, key: Key) -> list[pa.Scalar]:
+    values = () if key is None else key if isinstance(key, tuple) else (key,)
+    if len(values) > len(options.sort_by):
+        raise ValueError(f"the key {key!r} has more values than the table has sort columns, {options.sort_by}")
+    scalars = []
+    for name, kind, value in zip(options.sort_by, sort_types(options.columns, options.sort_by), values, strict=False):
+        if value is None or (isinstance(value, float) and math.isnan(value)):
+            raise ValueError(f"a key cannot hold {value}; filter the dataset instead")
+        try:
+            scalar = pa.scalar(value, kind)
+            # Arrow would cut 1.5 to 1, and a time to the column's unit, and so move the end of the range.
+            exact = not isinstance(value, float) or not pa.types.is_integer(kind) or value.is_integer()
+            if pa.types.is_timestamp(kind) and not isinstance(value, int):
+                scalar = pa.scalar(value).cast(kind)
+        except (pa.ArrowException, TypeError, OverflowError) as error:
+            raise BadDataError(f"sort column {name!r} is {kind}, which cannot hold {value!r}: {error}") from error
+        if not exact:
+            raise BadDataError(f"sort column {name!r} is {kind}, which cannot hold {value!r}")
+        scalars.append(scalar)
+    return scalars
+
+
+def _bound(names: Sequence[str], values: Sequence[pa.Scalar], *, at_least: bool) -> pc.Expression:
+    """Compares columns in turn, as a sort does. NaN and null sort after every value."""
+    if not values:
+        return pc.scalar(True)
+    column, value = pc.field(names[0]), values[0]
+    if isinstance(value.type, pa.BaseExtensionType):
+        column, value = column.cast(value.type.storage_type), value.value
+    last = column.is_null(nan_is_null=pa.types.is_floating(value.type))
+    beyond = (column > value) | last if at_least else column < value
+    return beyond | ((column == value) & _bound(names[1:], values[1:], at_least=at_least))

@@ -1,0 +1,72 @@
+"""Turns the API's listings into snapshots."""
+
+import base64
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from urllib.parse import quote, urlencode
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from ._columns import Columns, admit, columns_in, schema_of
+from ._errors import BadDataError, Error
+from ._keys import Key, KeyRange
+from ._nodes import Message
+from ._options import Options
+from ._snapshot import File, Hold, Snapshot
+from ._store import Store
+
+
+@dataclass(frozen=True)
+class Selection:
+    """What a reader asks of a table."""
+
+    table: str
+    partition: str | None
+    min_window: int | None
+    max_window: int | None
+    min_key: Key = None
+    max_key: Key = None
+
+    def cells(self) -> Message:
+        bounds = {"partition": self.partition, "min_window": self.min_window, "max_window": self.max_window}
+        return {name: value for name, value in bounds.items() if value is not None}
+
+    def path(self, **more: object) -> str:
+        return f"{table_path(self.table)}/files?{urlencode(self.cells() | more)}"
+
+    def snapshot(self, listed: Message, runs: Sequence[Message], store: Store, hold: Hold | None) -> Snapshot:
+        """listed is the table as the listing gave it."""
+        pairs = [
+            (f, File(f"{store.bucket}/{f['path']}", int(f["bytes"]), int(f["rows"]), r["partition"], int(r["window"])))
+            for r in runs
+            for f in r["files"]
+        ]
+        options = Options.of_table(listed["spec"])
+        if not options.columns:
+            options = replace(options, columns=columns_of_files([file for _, file in pairs], store))
+        rows = None
+        if pairs and (self.min_key is not None or self.max_key is not None):
+            keys = KeyRange(options, self.min_key, self.max_key)
+            rows = keys.filter
+            pairs = [
+                p for p in pairs if keys.overlaps(*(base64.b64decode(p[0][end]) for end in ("min_key", "max_key")))
+            ]
+        files = [file for _, file in pairs]
+        return Snapshot(hold, store, self.table, int(listed["version"]), schema_of(options.columns), files, rows)
+
+
+def columns_of_files(files: Sequence[File], store: Store) -> Columns:
+    """Reads every footer. Only a table whose files were committed with no columns declared needs this."""
+    columns: Columns = {}
+    for file in files:
+        try:
+            columns = admit(columns, columns_in(pq.read_metadata(file.path, filesystem=store.filesystem)))
+        except (BadDataError, OSError, pa.ArrowInvalid) as error:
+            raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
+    return columns
+
+
+def table_path(table: str) -> str:
+    # A bare "." or ".." would be taken for a step in the path.
+    return "/v1/tables/" + quote(table, safe="").replace(".", "%2E")
