@@ -153,14 +153,14 @@ def test_a_slow_upload_keeps_its_lease(client: tamp.Client, events: str, monkeyp
 
 
 def test_a_late_append_takes_another_lease(client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    upload = tamp.Client._write
+    upload = tamp.Client._upload
 
-    def expire_once(self: tamp.Client, lease: Any, append: tamp.Append) -> list[_nodes.Message]:
+    def expire_once(self: tamp.Client, lease: Any, name: str, part: Any) -> _nodes.Message:
         monkeypatch.undo()
         self._nodes.call("POST", "/v1/release", {"token": lease.granted["token"]})
-        return upload(self, lease, append)
+        return upload(self, lease, name, part)
 
-    monkeypatch.setattr(tamp.Client, "_write", expire_once)
+    monkeypatch.setattr(tamp.Client, "_upload", expire_once)
     assert client.append(events, ROWS) == tamp.Appended(1)
     assert count(client, events) == 2
 
