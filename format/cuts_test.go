@@ -3,6 +3,7 @@ package format_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -46,5 +47,29 @@ func TestAScanOfARangeGivesOnlyItsKeys(t *testing.T) {
 	})
 	if err != nil || !slices.Equal(got, []string{"149", "150", "151"}) {
 		t.Fatal(got, err)
+	}
+}
+
+func TestACellOfManyRunsIsScannedInPasses(t *testing.T) {
+	for _, rule := range []tampv1.MergeRule{newestWins, appendOnly} {
+		tb, model := newTable(rule, 0), map[string][]string{}
+		for run := range 700 {
+			key := fmt.Sprint(run * run % 401)
+			row := format.Row{Key: []byte(key), Value: fmt.Append(nil, run)[:run%2], Deleted: rule == newestWins && run%5 == 0}
+			if rule == newestWins {
+				delete(model, key)
+			}
+			if !row.Deleted {
+				model[key] = append(model[key], fmt.Sprintf("%q=%q", key, row.Value))
+			}
+			tb.ingest(t, []format.Row{row})
+		}
+		var want []string
+		for _, key := range slices.Sorted(maps.Keys(model)) {
+			want = append(want, model[key]...)
+		}
+		if got := tb.scan(t); !slices.Equal(got, want) {
+			t.Errorf("%v: got %q, want %q", rule, got, want)
+		}
 	}
 }

@@ -52,6 +52,8 @@ type source struct {
 	distance   *distance
 	// keys is the range that a scan wants. Rows outside it may be left out.
 	keys KeyRange
+	// windowLimit bounds the requests for each run.
+	windowLimit int64
 }
 
 // fetch gets the run's next file from the store, or sets done.
@@ -63,7 +65,7 @@ func (c *cursor) fetch() error {
 	began := time.Now()
 	_, seeks := c.codec.(Seeker)
 	c.partial = seeks && !c.keys.covers(c.files[0])
-	in, err := openObject(c.ctx, c.task, c.files[0], c.partial)
+	in, err := c.openObject(c.files[0], c.partial)
 	if err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (c *cursor) close() {
 func (c *cursor) teach(learner Learner, file *tampv1.File) (err error) {
 	in := c.in
 	if in == nil || in.file != file {
-		if in, err = openObject(c.ctx, c.task, file, true); err != nil {
+		if in, err = c.openObject(file, true); err != nil {
 			return err
 		}
 		defer in.close()

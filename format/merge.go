@@ -64,6 +64,12 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	if len(runs) == 0 {
 		return nil
 	}
+	m.windowLimit = windowLimit(len(runs), m.task.MemoryLimit())
+	release, err := m.task.ReserveMemory(m.ctx, readingBytes(runs, m.windowLimit))
+	if err != nil {
+		return err
+	}
+	defer release()
 	// Among equal keys the first cursor comes first: the newest, which hides the rest, or in an
 	// append-only table the oldest, which keeps rows in the order of their arrival.
 	cursors := make([]cursor, len(runs))

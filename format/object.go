@@ -12,20 +12,45 @@ import (
 )
 
 const (
-	// A window starts at minWindow, and doubles up to maxWindow while reads go on from its end.
 	// A file of up to four of the smallest windows takes one request.
 	minWindow = 256 << 10
-	maxWindow = 2 << 20
-	// Enough for a scan of data, beside the index and footer that it looks back at.
-	maxWindows = 3
 	// A seek reads a little here and there, so its windows start smaller.
 	minSeekWindow = 16 << 10
+	// Windows grow while reads go on from their ends, until this many would hold the file, or up to maxWindow.
+	windowsPerFile = 12
+	maxWindow      = 8 << 20
+	// The runs of one merge share this much for their windows, unless that would leave them less than minWindow.
+	allWindowsBytes = 128 << 20
+	// Enough for a scan of data, beside the index and footer that it looks back at.
+	maxWindows = 3
 )
+
+// windowLimit returns the largest window for each of that many runs, which hold two: one to read, and one being fetched.
+func windowLimit(runs int, memory int64) int64 {
+	return min(max(min(allWindowsBytes, memory/2)/int64(2*max(runs, 1)), minWindow), maxWindow)
+}
+
+func windowOf(file *tampv1.File, limit int64) int64 {
+	return max(int64(min(file.Bytes/windowsPerFile, uint64(limit))), minWindow)
+}
+
+// readingBytes is about the memory that a merge needs to read its runs, with their formats' blocks and indexes.
+func readingBytes(runs []*tampv1.Run, limit int64) (total int64) {
+	for _, run := range runs {
+		var most int64
+		for _, file := range run.Files {
+			most = max(most, int64(min(2*file.Bytes, uint64(2*windowOf(file, limit)+2*minWindow))))
+		}
+		total += most
+	}
+	return total
+}
 
 // openObject fetches a small file, or the end of a large one, where formats keep their footers.
 // If only part of the file will be read, it is not checked against its checksum.
-func openObject(ctx context.Context, task *worker.Task, file *tampv1.File, partial bool) (*object, error) {
-	o := &object{task: task, ctx: ctx, file: file, size: int64(file.Bytes), minWindow: minWindow}
+func (s *source) openObject(file *tampv1.File, partial bool) (*object, error) {
+	ctx, task := s.ctx, s.task
+	o := &object{task: task, ctx: ctx, file: file, size: int64(file.Bytes), minWindow: minWindow, maxWindow: windowOf(file, s.windowLimit)}
 	if o.size <= 0 {
 		return nil, o.blame(errors.New("its declared size is not that of any file"))
 	}
@@ -54,18 +79,20 @@ func openObject(ctx context.Context, task *worker.Task, file *tampv1.File, parti
 type window struct {
 	offset int64
 	data   []byte
+	// before counts the bytes that were read in sequence up to the window.
+	before int64
 }
 
 func (w window) end() int64 { return w.offset + int64(len(w.data)) }
 
-// object serves a format's many small reads from a few large requests, and holds a few MiB at most.
+// object serves a format's many small reads from a few large requests.
 type object struct {
 	task *worker.Task
 	ctx  context.Context
 	file *tampv1.File
 	size int64
-	// minWindow is the size of the smallest request.
-	minWindow int64
+	// These bound the size of a request.
+	minWindow, maxWindow int64
 
 	mu sync.Mutex
 	// windows has the most recently used last.
@@ -95,7 +122,7 @@ func (o *object) ReadAt(p []byte, offset int64) (int, error) {
 		if at >= o.size {
 			return n, io.EOF
 		}
-		w, err := o.windowAt(at, len(p)-n)
+		w, err := o.windowAt(at, int64(len(p)-n))
 		if err != nil {
 			o.failure = err
 			return n, err
@@ -132,16 +159,20 @@ func (o *object) verify() error {
 	return err
 }
 
-func (o *object) windowAt(at int64, want int) (window, error) {
+func (o *object) windowAt(at, want int64) (window, error) {
 	if i := o.holding(at); i >= 0 {
 		w := o.windows[i]
 		o.windows = append(slices.Delete(o.windows, i, i+1), w)
 		return w, nil
 	}
+	// A few bytes that the format passes over, such as a magic number, are still needed for the checksum.
+	if gap := at - o.verified; o.verifier != nil && gap > 0 && gap < o.minWindow {
+		at, want = o.verified, want+gap
+	}
+	var before int64
 	drop := slices.IndexFunc(o.windows, func(w window) bool { return w.end() == at })
-	inSequence := drop >= 0
-	if inSequence {
-		want = max(want, 2*len(o.windows[drop].data))
+	if drop >= 0 {
+		before = o.windows[drop].before + int64(len(o.windows[drop].data))
 	} else if len(o.windows) == maxWindows {
 		drop = 0
 	}
@@ -149,14 +180,15 @@ func (o *object) windowAt(at int64, want int) (window, error) {
 		o.spare = o.windows[drop].data
 		o.windows = slices.Delete(o.windows, drop, drop+1)
 	}
-	w, err := o.load(at, want)
+	w, err := o.load(at, max(want, o.nextWindow(before)))
 	if err != nil {
 		return window{}, err
 	}
+	w.before = before
 	o.windows = append(o.windows, w)
 	// An unused fetch is not replaced, so a format that jumps about wastes only one.
-	if inSequence && o.filled == nil && w.end() < o.size && o.holding(w.end()) < 0 {
-		o.readAhead(o.newWindow(w.end(), 2*len(w.data)))
+	if o.nextWindow(before) == o.maxWindow && o.filled == nil && w.end() < o.size && o.holding(w.end()) < 0 {
+		o.readAhead(o.newWindow(w.end(), o.maxWindow))
 	}
 	return w, nil
 }
@@ -166,7 +198,20 @@ func (o *object) holding(at int64) int {
 	return slices.IndexFunc(o.windows, func(w window) bool { return w.offset <= at && at < w.end() })
 }
 
-func (o *object) load(at int64, want int) (window, error) {
+// nextWindow is the size to fetch once that many bytes have been read in sequence. A seek may end at any time, so it
+// wastes no more than a quarter.
+func (o *object) nextWindow(before int64) int64 {
+	switch {
+	case before == 0:
+		return 0
+	case o.minWindow == minSeekWindow:
+		return min(before/8, o.maxWindow)
+	default:
+		return o.maxWindow
+	}
+}
+
+func (o *object) load(at, want int64) (window, error) {
 	if o.filled != nil && o.ahead.offset == at {
 		err := <-o.filled
 		o.filled = nil
@@ -176,8 +221,8 @@ func (o *object) load(at int64, want int) (window, error) {
 	return w, o.fetch(o.ctx, w)
 }
 
-func (o *object) newWindow(at int64, want int) window {
-	size := int(min(max(int64(want), o.minWindow), maxWindow, o.size-at))
+func (o *object) newWindow(at, want int64) window {
+	size := int(min(max(want, o.minWindow), o.maxWindow, o.size-at))
 	data := o.spare
 	o.spare = nil
 	if cap(data) < size {

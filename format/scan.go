@@ -30,24 +30,52 @@ func ScanRange(ctx context.Context, store worker.Store, f Format, table *tampv1.
 		return err
 	}
 	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	m := merge{source: source{ctx, task, codec, appendOnly(table), &distance{}, keys}, width: maxOpening, dropTombstones: true}
+	from := source{ctx: ctx, task: task, codec: codec, appendOnly: appendOnly(table), distance: &distance{}, keys: keys}
 	for len(runs) > 0 {
 		cell, n := runs[0], 1
 		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {
 			n++
 		}
-		err := m.run(overlapping(runs[:n], keys), func(row *Row, _ uint64) error {
-			if !keys.Overlaps(row.Key, row.Key) {
-				return nil
-			}
-			return visit(cell, row)
-		})
+		err := from.scanCell(overlapping(runs[:n], keys), func(row *Row) error { return visit(cell, row) })
 		if err != nil {
 			return err
 		}
 		runs = runs[n:]
 	}
 	return nil
+}
+
+// Each open run takes a reader and its buffers, so a cell with more runs than this is scanned in passes.
+const maxOpenRuns = 256
+
+// scanCell emits the rows in s.keys that the table's rule keeps.
+func (s source) scanCell(runs []*tampv1.Run, emit func(*Row) error) error {
+	if len(runs) <= maxOpenRuns {
+		return s.scanRuns(runs, true, emit)
+	}
+	spilled := &spill{}
+	defer spilled.scratch.Close()
+	var fewer []*tampv1.Run
+	for some := range slices.Chunk(runs, maxOpenRuns) {
+		// Tombstones must still hide the rows of older passes.
+		run, err := spilled.add(func(emit func(*Row) error) error { return s.scanRuns(some, false, emit) })
+		if err != nil {
+			return err
+		}
+		fewer = append(fewer, run)
+	}
+	s.task, s.codec = worker.NewTask(nil, spilled, nil), spilled
+	return s.scanCell(fewer, emit)
+}
+
+func (s source) scanRuns(runs []*tampv1.Run, dropTombstones bool, emit func(*Row) error) error {
+	m := merge{source: s, width: maxOpening, dropTombstones: dropTombstones}
+	return m.run(runs, func(row *Row, _ uint64) error {
+		if !s.keys.Overlaps(row.Key, row.Key) {
+			return nil
+		}
+		return emit(row)
+	})
 }
 
 // overlapping leaves out the files that have no key in the range.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/quarrystone/tamp/format"
@@ -18,9 +19,8 @@ const (
 	readerAllowance = 128 << 20
 	// A file whose readers need less than this for each column is not worth rewriting.
 	smallReaderBytes = 8 << 20
-	// Readers stay open between windows if all of them together need no more than this, or a lone file has few columns.
-	openReaderBytes = 64 << 20
-	fewColumns      = 16
+	// A file that is read alone keeps its readers open between windows if it has no more columns than this.
+	fewColumns = 16
 	// What a pass needs beside its readers: a window's order, and the vectors and pages of a batch.
 	passBytes = 32 << 20
 	// About what a chunk's part of a footer takes in memory.
@@ -79,11 +79,13 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 			if needs[in], err = j.rewrite(in, needs[in]); err != nil {
 				return nil, err
 			}
+			// The large pages are garbage now, and the next file's should take their place and not come on top.
+			runtime.GC()
 		}
 	}
 	total := j.totalNeed(needs)
 	readers := total.inTurn
-	if p.keepReaders = rows > windowRows-batchRows && total.atOnce <= min(openReaderBytes, j.task.MemoryLimit()/2); p.keepReaders {
+	if p.keepReaders = rows > int64(sizes.windowRows) && total.atOnce <= min(total.inTurn*sizes.openReaderFactor, 2*readerAllowance, j.task.MemoryLimit()/2); p.keepReaders {
 		readers = total.atOnce
 	}
 	// A small job needs only a few copies of its own values.

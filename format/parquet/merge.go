@@ -10,10 +10,16 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/readback"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
+
+// audits chooses the jobs that are read back, by their schemas.
+var audits readback.Sample
 
 // job is one attempt at a merge.
 type job struct {
@@ -52,12 +58,13 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 		return worker.Result{}, err
 	}
 	defer release()
-	j.audited = audits.isDue(s)
+	kind := xxhash.Sum64String(s.root.text())
+	j.audited = audits.IsDue(kind)
 	if err := j.merge(p); err != nil {
 		return worker.Result{}, err
 	}
 	if j.audited {
-		audits.passed(s)
+		audits.Passed(kind)
 	}
 	return worker.Result{Files: j.outputs}, nil
 }

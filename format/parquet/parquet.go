@@ -6,7 +6,7 @@
 //   - It changes no value for any reader. Its outputs' schema is the union of the inputs' (union.go), and what would
 //     give one input's values another's meaning is refused at ingest, as a mark that differs (marks.go).
 //   - It loses and alters no row. It moves one column at a time (pass.go), and a digest that binds each row's values
-//     together is compared with each input's (digest.go). Some outputs are also read back (audit.go).
+//     together is compared with each input's (digest.go). Some outputs are also read back (merge.go).
 //   - It stays within the worker's memory budget, whatever the inputs' pages are like (memory.go).
 package parquet
 

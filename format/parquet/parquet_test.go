@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pq "github.com/parquet-go/parquet-go"
 	"pgregory.net/rapid"
@@ -32,6 +35,7 @@ type table struct {
 	spec  *tampv1.TableSpec
 	store *memstore.Store
 	runs  []*tampv1.Run
+	cuts  [][]byte
 	names int
 }
 
@@ -65,7 +69,7 @@ func (tb *table) mustIngest(t fataler, files ...[]byte) {
 
 func (tb *table) tryMerge(runs []*tampv1.Run) (worker.Result, error) {
 	tb.names++
-	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs}}
+	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs, CutKeys: tb.cuts}}
 	return format.Merger(parquet.Format).Merge(context.Background(), worker.NewTask(lease, tb.store, nil))
 }
 
@@ -104,11 +108,39 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 
 func fileOf[T any](t fataler, rows ...T) []byte {
 	t.Helper()
+	return fileWith(t, rows, pq.MaxRowsPerRowGroup(100))
+}
+
+func fileWith[T any](t fataler, rows []T, options ...pq.WriterOption) []byte {
+	t.Helper()
 	var file bytes.Buffer
-	if err := pq.Write(&file, rows, pq.MaxRowsPerRowGroup(1000)); err != nil {
+	if err := pq.Write(&file, rows, options...); err != nil {
 		t.Fatalf("%v", err)
 	}
 	return file.Bytes()
+}
+
+// peakHeap returns the most by which the live heap was seen to have grown while run ran.
+func peakHeap(run func()) (peak int64) {
+	live := func() int64 {
+		runtime.GC()
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	before, done := live(), make(chan struct{})
+	go func() {
+		defer close(done)
+		run()
+	}()
+	for {
+		select {
+		case <-done:
+			return peak
+		case <-time.After(5 * time.Millisecond):
+			peak = max(peak, live()-before)
+		}
+	}
 }
 
 func rowsOf[T any](t fataler, files ...[]byte) (all []T) {
@@ -319,69 +351,21 @@ func largeTable(t fataler, rowsEach int) *table {
 			k := int64(2*i + run)
 			rows[i] = withNote[string]{k / 3, new(fmt.Sprintf("%x of some note", uint64(k)*0x9e3779b97f4a7c15)), int32(k % 7)}
 		}
-		tb.mustIngest(t, fileOf(t, rows...))
+		tb.mustIngest(t, fileWith(t, rows))
 	}
 	return tb
-}
-
-func TestLargeOutputsSplitBetweenKeys(t *testing.T) {
-	tb := largeTable(t, 100_000)
-	tb.spec.Policy.TargetFileBytes = 1 << 20
-	tb.merge(t, 2)
-	files := tb.runs[0].Files
-	if len(files) < 2 {
-		t.Fatalf("got %v", files)
-	}
-	for i, file := range files[1:] {
-		if bytes.Compare(files[i].MaxKey, file.MinKey) >= 0 {
-			t.Errorf("%v overlaps %v", files[i], file)
-		}
-	}
 }
 
 // Whatever Describe accepts must merge into the same rows.
 func FuzzDescribe(f *testing.F) {
 	f.Add(fileOf(f, base{1, 2}, base{3, 4}))
 	f.Add(fileOf(f, withNote[point]{K: 1, Note: &point{Tags: []string{"a", "b"}}}, withNote[point]{K: 2}))
+	for _, version := range []int{1, 2} {
+		f.Add(fileWith(f, []metric{{1, 2, 3, "a", "ab"}, {2, 2, 4, "a", "ac"}}, pq.DataPageVersion(version)))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if tb := newTable("k"); tb.ingest(data) == nil {
 			tb.merge(t, 1)
 		}
 	})
-}
-
-func BenchmarkSmallJob(b *testing.B) {
-	tb := largeTable(b, 100)
-	tb.runs = slices.Repeat(tb.runs, 5)
-	benchmarkMerge(b, tb)
-}
-
-func BenchmarkLargeJob(b *testing.B) { benchmarkMerge(b, largeTable(b, 1_000_000)) }
-
-func benchmarkMerge(b *testing.B, tb *table) {
-	b.ReportAllocs()
-	for b.Loop() {
-		tb.names = 100
-		if _, err := tb.tryMerge(tb.runs); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(b.N*len(tb.runs))*float64(tb.runs[0].Files[0].Rows)/b.Elapsed().Seconds(), "rows/s")
-}
-
-func TestNoFlippedBitIsMerged(t *testing.T) {
-	tb := newTable("k")
-	tb.mustIngest(t, fileOf(t, withNote[string]{1, new("one"), 10}), fileOf(t, base{2, 20}))
-	file := tb.runs[0].Files[0]
-	// Like Python's files, it has only a checksum.
-	file.ColumnDigest = nil
-	data := tb.store.Object(file.Path)
-	for i := range data {
-		data[i] ^= 1 << (i % 8)
-		_, err := tb.tryMerge(tb.runs)
-		data[i] ^= 1 << (i % 8)
-		if bad, ok := errors.AsType[*worker.BadInputError](err); !ok || bad.Path != file.Path {
-			t.Fatalf("byte %d: %v", i, err)
-		}
-	}
 }

@@ -11,14 +11,22 @@ import (
 
 const (
 	// A batch is sorted and moved as a whole, so it should fit the processor's caches. Its rows are numbered in 16 bits.
-	batchRows  = 1 << 15
+	batchRows  = 1 << 14
 	batchBytes = 4 << 20
-	// A row group ends at this many rows, if its bytes do not end it before.
-	groupRows = 1 << 20
-	// A window ends with the row group that takes it to either of these.
-	windowRows  = 1 << 20
+	// A window ends with the row group that takes it to this, or to windowRows.
 	windowBytes = 512 << 20
 )
+
+// sizes are constants, but for tests.
+var sizes = struct {
+	// A row group ends at this many rows, if its bytes do not end it before.
+	groupRows, windowRows int
+	// Readers stay open between windows if that takes no more than this many times the memory.
+	openReaderFactor int64
+}{groupRows: 1 << 20, windowRows: 1<<20 - batchRows, openReaderFactor: 4}
+
+// reorder is nil, but for a test that plants a bug.
+var reorder func(leaf *node, order []uint16) []uint16
 
 // A pass merges runs, and checks each file's order and takes its digest on the way. With no output it only checks.
 //
@@ -150,14 +158,14 @@ func (p *pass) chooseSizes() {
 		}
 	}
 	p.bufferRows = max(int(rows)/len(p.runs), 1)
-	expected := min(total, windowRows+batchRows)
+	expected := min(total, int64(sizes.groupRows))
 	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
 }
 
 // orderWindow finds the order of the next rows, and moves their sort columns. It returns no groups at the end.
 func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
 	p.orders, p.sums = p.orders[:0], p.sums[:0]
-	for estimate := 0.0; len(p.orders) < windowRows-batchRows && estimate < windowBytes; {
+	for estimate := 0.0; len(p.orders) < sizes.windowRows && estimate < windowBytes; {
 		group, err := p.orderGroup()
 		if err != nil || group == nil {
 			return groups, err
@@ -214,7 +222,7 @@ func (p *pass) chooseRows() (int, error) {
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
 	switch {
-	case group.rows+int64(rows) > groupRows, len(p.cuts) > 0 && bytes.Compare(key, p.cuts[0]) >= 0:
+	case group.rows+int64(rows) > int64(sizes.groupRows), len(p.cuts) > 0 && bytes.Compare(key, p.cuts[0]) >= 0:
 		return true
 	case p.out == nil:
 		return false
@@ -325,6 +333,9 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 		p.progress()
 	}
 	order, v := p.orders[b.start:b.end], &p.sorted
+	if reorder != nil {
+		order = reorder(c.leaf, order)
+	}
 	switch {
 	case len(b.takes) == 1:
 		v = &p.unsorted

@@ -2,8 +2,10 @@ package parquet
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	footer "github.com/parquet-go/parquet-go/format"
@@ -46,7 +48,11 @@ func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRang
 func (in *input) findStart(leaf *node, keys format.KeyRange) (group int, row int64, _ error) {
 	// Bounds leave out NaNs and nulls, which sort last. If the range may have those, the last unit that seems to be
 	// below it is read all the same.
-	wantsUnbounded := keys.Max == nil || bytes.Compare(keys.Max, []byte{keyPresent, 0xff, 0xff}) >= 0
+	unbounded := []byte{keyNull}
+	if leaf.stored.Order == column.Floating {
+		unbounded = binary.BigEndian.AppendUint64([]byte{keyPresent}, math.MaxUint64)
+	}
+	wantsUnbounded := keys.Max == nil || bytes.Compare(keys.Max, unbounded) >= 0
 	start := func(maximums [][]byte) int {
 		for i, most := range slices.Backward(maximums) {
 			if leaf.isBelow(most, keys.Min) {

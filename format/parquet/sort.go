@@ -3,6 +3,8 @@ package parquet
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"math/bits"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
@@ -20,27 +22,22 @@ type sorter struct {
 	levels []*sortLevel
 }
 
-// span is some rows of one buffer, packed into a word so that a merge can move it without a branch.
-type span uint64
+// span is the rows of one buffer from from up to to.
+type span struct{ buffer, from, to uint16 }
 
-func newSpan(buffer, from, to int) span { return span(buffer<<40 | to<<20 | from) }
-
-func (s span) parts() (buffer, from, to int) {
-	return int(s >> 40), int(s & (1<<20 - 1)), int(s >> 20 & (1<<20 - 1))
-}
-
-// A stretch is a span whose rows have one rank.
-type stretch struct {
-	rank uint64
-	span span
-}
+// What is merged are words. A word has a rank in its high bits, and in its low ones an index that rises with the rows'
+// runs, so that equal ranks keep their order.
+const indexBits = 16
 
 type sortLevel struct {
-	stretches, spare []stretch
-	// ends has where each sorted list of stretches ends.
-	ends        []int
-	nulls, tied []span
-	ranks       []uint64
+	words, spare []uint64
+	// ends has where each sorted list of words ends.
+	ends []int
+	// A stretch is a span of rows that have one word.
+	stretches, nulls, present, tied []span
+	// ranks has those of each span in present. Those of texts are in textRanks.
+	ranks     [][]uint64
+	textRanks []uint64
 }
 
 // sortBatch fills order with the places of the buffers' chosen rows.
@@ -50,7 +47,7 @@ func (s *sorter) sortBatch(order []uint16) {
 	place := 0
 	for i, b := range s.buffers {
 		if b.count > 0 {
-			spans = append(spans, newSpan(i, b.next, b.next+b.count))
+			spans = append(spans, span{uint16(i), uint16(b.next), uint16(b.next + b.count)})
 		}
 		s.offsets[i], place = place-b.next, place+b.count
 	}
@@ -70,91 +67,98 @@ func (s *sorter) sort(depth, key int, spans []span) {
 	}
 	level := s.levels[depth]
 	hasTexts := s.buffers[0].columns[key].cursor.leaf.stored.HasTexts()
-	s.findStretches(level, key, spans, hasTexts)
-	stretches := level.merge()
-	if !hasTexts && key+1 == len(s.buffers[0].columns) {
-		// Equal keys are in the order of their runs already.
-		stretches = s.emitAll(stretches)
-	}
-	for len(stretches) > 0 {
-		rank := stretches[0].rank
-		if len(stretches) == 1 || stretches[1].rank != rank {
-			s.emit(stretches[0].span)
-			stretches = stretches[1:]
-			continue
+	s.rank(level, key, spans, hasTexts)
+	least, shift := level.scale()
+	if shift == 0 && !hasTexts && key+1 == len(s.buffers[0].columns) {
+		s.sortLastColumn(level, least)
+	} else {
+		level.findStretches(least, shift)
+		for words := level.merge(); len(words) > 0; {
+			rank := words[0] >> indexBits
+			level.tied = level.tied[:0]
+			for ; len(words) > 0 && words[0]>>indexBits == rank; words = words[1:] {
+				level.tied = append(level.tied, level.stretches[uint16(words[0])])
+			}
+			// Values that a word has only a part of are compared again, among fewer.
+			whole := shift == 0 && (!hasTexts || byte(least+rank) <= rankedBytes)
+			s.sort(depth+1, key+column.One(whole), level.tied)
 		}
-		level.tied = level.tied[:0]
-		for ; len(stretches) > 0 && stretches[0].rank == rank; stretches = stretches[1:] {
-			level.tied = append(level.tied, stretches[0].span)
-		}
-		// Texts that go on beyond their ranks are compared again, further on.
-		s.sort(depth+1, key+column.One(!hasTexts || byte(rank) <= rankedBytes), level.tied)
 	}
 	s.sort(depth+1, key+1, level.nulls)
 }
 
 func (s *sorter) emit(rows span) {
-	buffer, from, to := rows.parts()
-	out, place := s.order[:to-from], s.offsets[buffer]+from
+	out, place := s.order[:rows.to-rows.from], s.offsets[rows.buffer]+int(rows.from)
 	for i := range out {
 		out[i] = uint16(place + i)
 	}
 	s.order = s.order[len(out):]
 }
 
-// emitAll returns the stretches that are left, which are none.
-func (s *sorter) emitAll(stretches []stretch) []stretch {
-	order, offsets, n := s.order, s.offsets, 0
-	for _, st := range stretches {
-		for buffer, from, to := st.span.parts(); from < to; from++ {
-			order[n] = uint16(offsets[buffer] + from)
-			n++
+// sortLastColumn gives each row a word of its own, whose index is the row's place.
+func (s *sorter) sortLastColumn(level *sortLevel, least uint64) {
+	for i, rows := range level.present {
+		words, place := column.Extend(&level.words, len(level.ranks[i])), uint64(s.offsets[rows.buffer]+int(rows.from))
+		for j, rank := range level.ranks[i][:len(words)] {
+			words[j] = (rank-least)<<indexBits + place + uint64(j)
 		}
+		level.ends = append(level.ends, len(level.words))
 	}
-	s.order = order[n:]
-	return nil
+	words := level.merge()
+	order := s.order[:len(words)]
+	for i, word := range words {
+		order[i] = uint16(word)
+	}
+	s.order = s.order[len(words):]
 }
 
-// findStretches makes a sorted list of stretches from each span, and sets its nulls aside.
-func (s *sorter) findStretches(level *sortLevel, key int, spans []span, hasTexts bool) {
-	level.stretches, level.ends, level.nulls, level.tied = level.stretches[:0], level.ends[:0], level.nulls[:0], level.tied[:0]
+// rank sets each span's nulls aside, and finds the ranks of its other rows.
+func (s *sorter) rank(level *sortLevel, key int, spans []span, hasTexts bool) {
+	level.words, level.ends, level.stretches = level.words[:0], level.ends[:0], level.stretches[:0]
+	level.nulls, level.present, level.ranks, level.textRanks = level.nulls[:0], level.present[:0], level.ranks[:0], level.textRanks[:0]
 	for _, rows := range spans {
-		buffer, from, to := rows.parts()
-		end := to
-		for end > from && s.buffers[buffer].columns[key].isNull(end-1) {
+		end := rows.to
+		for end > rows.from && s.buffers[rows.buffer].columns[key].isNull(int(end)-1) {
 			end--
 		}
-		if end < to {
-			level.nulls = append(level.nulls, newSpan(buffer, end, to))
+		if end < rows.to {
+			level.nulls = append(level.nulls, span{rows.buffer, end, rows.to})
 		}
-		if end > from {
-			level.tied = append(level.tied, newSpan(buffer, from, end))
+		if end > rows.from {
+			level.present = append(level.present, span{rows.buffer, rows.from, end})
 		}
 	}
 	shared := 0
 	if hasTexts {
-		shared = s.sharedPrefix(key, level.tied)
+		shared = s.sharedPrefix(key, level.present)
 	}
-	for _, rows := range level.tied {
-		buffer, from, to := rows.parts()
-		if c := &s.buffers[buffer].columns[key]; hasTexts {
-			level.addStretches(buffer, from, c.rankTexts(&level.ranks, from, to, shared))
+	for _, rows := range level.present {
+		if c := &s.buffers[rows.buffer].columns[key]; hasTexts {
+			level.ranks = append(level.ranks, c.rankTexts(&level.textRanks, rows, shared))
 		} else {
-			level.addStretches(buffer, from, c.ranks[from:to])
+			level.ranks = append(level.ranks, c.ranks[rows.from:rows.to])
 		}
 	}
+}
+
+// scale returns the least rank, and how many low bits the distances from it must lose to fit in words.
+func (l *sortLevel) scale() (least uint64, shift int) {
+	least, most := uint64(math.MaxUint64), uint64(0)
+	for _, ranks := range l.ranks {
+		least, most = min(least, ranks[0]), max(most, ranks[len(ranks)-1])
+	}
+	return least, max(bits.Len64(most-least)+indexBits-64, 0)
 }
 
 // sharedPrefix returns how many bytes all the texts of some sorted spans have in common.
 func (s *sorter) sharedPrefix(key int, spans []span) int {
 	var prefix []byte
 	for i, rows := range spans {
-		buffer, from, to := rows.parts()
-		texts := s.buffers[buffer].columns[key].texts
+		texts := s.buffers[rows.buffer].columns[key].texts
 		if i == 0 {
-			prefix = texts[from]
+			prefix = texts[rows.from]
 		}
-		for !bytes.HasPrefix(texts[from], prefix) || !bytes.HasPrefix(texts[to-1], prefix) {
+		for !bytes.HasPrefix(texts[rows.from], prefix) || !bytes.HasPrefix(texts[rows.to-1], prefix) {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
@@ -164,10 +168,11 @@ func (s *sorter) sharedPrefix(key int, spans []span) int {
 // A text's rank has this many of its bytes, and then its length, or one more than this if it is longer.
 const rankedBytes = 7
 
-// rankTexts ranks texts by the bytes after those that they share.
-func (c *keyColumn) rankTexts(buffer *[]uint64, from, to, shared int) []uint64 {
-	ranks, entries := column.Resize(buffer, to-from), c.values.Texts[from:to]
-	for i, text := range c.texts[from:to] {
+// rankTexts appends to *buffer, and returns, the ranks of texts by the bytes after those that they share.
+func (c *keyColumn) rankTexts(buffer *[]uint64, rows span, shared int) []uint64 {
+	entries := c.values.Texts[rows.from:rows.to]
+	ranks := column.Extend(buffer, len(entries))
+	for i, text := range c.texts[rows.from:rows.to] {
 		if i > 0 && entries[i] == entries[i-1] {
 			ranks[i] = ranks[i-1]
 			continue
@@ -183,51 +188,55 @@ func (c *keyColumn) rankTexts(buffer *[]uint64, from, to, shared int) []uint64 {
 	return ranks
 }
 
-func (l *sortLevel) addStretches(buffer, from int, ranks []uint64) {
-	start := len(l.stretches)
-	out, n := column.Extend(&l.stretches, len(ranks)), 0
-	for i := 0; i < len(ranks); n++ {
-		rank, end := ranks[i], i+1
-		for end < len(ranks) && ranks[end] == rank {
-			end++
+// findStretches makes a sorted list of words from each span.
+func (l *sortLevel) findStretches(least uint64, shift int) {
+	shift &= 63
+	for i, rows := range l.present {
+		ranks := l.ranks[i]
+		for from, to := 0, 1; from < len(ranks); from, to = to, to+1 {
+			rank := (ranks[from] - least) >> shift
+			for to < len(ranks) && (ranks[to]-least)>>shift == rank {
+				to++
+			}
+			l.words = append(l.words, rank<<indexBits|uint64(len(l.stretches)))
+			l.stretches = append(l.stretches, span{rows.buffer, rows.from + uint16(from), rows.from + uint16(to)})
 		}
-		out[n], i = stretch{rank, newSpan(buffer, from+i, from+end)}, end
+		l.ends = append(l.ends, len(l.words))
 	}
-	l.stretches = l.stretches[:start+n]
-	l.ends = append(l.ends, start+n)
 }
 
-// merge joins neighbouring lists until one is left. Equal ranks keep their order.
-func (l *sortLevel) merge() []stretch {
+// merge joins neighbouring lists until one is left.
+func (l *sortLevel) merge() []uint64 {
 	for len(l.ends) > 1 {
-		out, start, lists := column.Resize(&l.spare, len(l.stretches)), 0, 0
+		out, start, lists := column.Resize(&l.spare, len(l.words)), 0, 0
 		for i := 0; i < len(l.ends); i += 2 {
 			middle, end := l.ends[i], l.ends[min(i+1, len(l.ends)-1)]
-			mergeStretches(out[start:end], l.stretches[start:end], middle-start)
+			mergeWords(out[start:end], l.words[start:end], middle-start)
 			l.ends[lists], start, lists = end, end, lists+1
 		}
-		l.stretches, l.spare, l.ends = out, l.stretches, l.ends[:lists]
+		l.words, l.spare, l.ends = out, l.words, l.ends[:lists]
 	}
-	return l.stretches
+	return l.words
 }
 
-// mergeStretches merges in[:middle] with in[middle:]. Which list comes next cannot be predicted, so it computes an
-// index in place of branching. Each step then waits for the one before, so it works from both ends at once.
-func mergeStretches(out, in []stretch, middle int) {
-	if middle == len(in) || in[middle-1].rank <= in[middle].rank {
+// mergeWords merges in[:middle] with in[middle:]. Which list comes next cannot be predicted, so it counts in place
+// of branching. Each step then waits for the one before, so it works from both ends at once.
+func mergeWords(out, in []uint64, middle int) {
+	if middle == len(in) || in[middle-1] < in[middle] {
 		copy(out, in)
 		return
 	}
-	a, b, lastA, lastB, front, back := 0, middle, middle-1, len(in)-1, 0, len(in)-1
-	for ; a <= lastA && b <= lastB; front, back = front+1, back-1 {
-		takeB := column.One(in[b].rank < in[a].rank)
-		takeLastA := column.One(in[lastB].rank < in[lastA].rank)
-		out[front], out[back] = in[a+(b-a)&-takeB], in[lastB+(lastA-lastB)&-takeLastA]
+	out = out[:len(in)]
+	a, b, lastA, lastB := 0, middle, middle-1, len(in)-1
+	for a <= lastA && b <= lastB {
+		x, y, lastX, lastY := in[a], in[b], in[lastA], in[lastB]
+		out[a+b-middle], out[lastA+lastB+1-middle] = min(x, y), max(lastX, lastY)
+		takeB, takeLastA := column.One(y < x), column.One(lastY < lastX)
 		a, b, lastA, lastB = a+1-takeB, b+takeB, lastA-takeLastA, lastB-1+takeLastA
 	}
 	if a <= lastA {
-		copy(out[front:], in[a:lastA+1])
+		copy(out[a+b-middle:], in[a:lastA+1])
 	} else if b <= lastB {
-		copy(out[front:], in[b:lastB+1])
+		copy(out[a+b-middle:], in[b:lastB+1])
 	}
 }

@@ -67,9 +67,9 @@ type Text struct {
 	Data []byte
 	// Hash is the XXH64 of Data.
 	Hash uint64
-	// page is the number of the last page in which a Writer met the text, and code its place in that page's dictionary.
-	page uint32
-	code int32
+	// chunk is the number of the last chunk in which a Writer met the text, and code its place in that chunk's dictionary.
+	chunk uint32
+	code  int32
 }
 
 // NoText fills the slot of a null.

@@ -2,6 +2,7 @@ package column
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -121,4 +122,22 @@ func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, er
 	err = errors.Join(err, writer.Close())
 	*buffer = packed.Bytes()
 	return *buffer, err
+}
+
+// rawZstdFrame returns a page as a Zstandard frame of blocks that are not compressed, as in section 3.1.1 of RFC 8878.
+func rawZstdFrame(buffer *[]byte, page []byte) []byte {
+	const (
+		// The magic number, and a header that says that one segment follows, whose size takes four bytes.
+		start      = "\x28\xb5\x2f\xfd\xa0"
+		blockBytes = 128 << 10
+	)
+	frame := binary.LittleEndian.AppendUint32(append((*buffer)[:0], start...), uint32(len(page)))
+	for last := false; !last; {
+		block := page[:min(len(page), blockBytes)]
+		page, last = page[len(block):], len(block) == len(page)
+		header := len(block)<<3 | One(last)
+		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
+	}
+	*buffer = frame
+	return frame
 }

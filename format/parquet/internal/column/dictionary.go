@@ -18,20 +18,22 @@ type dictionary struct {
 }
 
 const (
-	firstSlots = 1 << 8
-	// Each collision is a mispredicted branch, so the table is kept this sparse.
-	slotsPerKey = 8
+	leastSlots = 1 << 8
+	// A key that is not in its first slot costs several times as much, so the table is kept this sparse.
+	slotsPerKey = 4
 )
 
-func (d *dictionary) reset() {
+// reset empties the dictionary, and makes room for about that many keys.
+func (d *dictionary) reset(keys int) {
 	d.keys, d.data, d.spans = d.keys[:0], d.data[:0], d.spans[:0]
-	clear(Resize(&d.slots, firstSlots))
+	clear(Resize(&d.slots, 1<<bits.Len(uint(max(keys*slotsPerKey, leastSlots)-1))))
 }
 
 func (d *dictionary) shift() uint { return uint(bits.LeadingZeros64(uint64(len(d.slots)))+1) & 63 }
 
+// slotOf keeps integers that differ only in their last bits, such as close times, in one line of the cache.
 func slotOf(key uint64, shift uint) int {
-	return int((key ^ key>>32) * 0x9e3779b97f4a7c15 >> (shift & 63))
+	return int((key>>4^key>>36)*0x9e3779b97f4a7c15>>(shift&63) ^ key&15)
 }
 
 // add gives a key the next code, at a slot that is empty.
@@ -39,7 +41,7 @@ func (d *dictionary) add(key uint64, slot int) int32 {
 	d.keys = append(d.keys, key)
 	d.slots[slot] = int32(len(d.keys))
 	if len(d.keys)*slotsPerKey > len(d.slots) {
-		clear(Resize(&d.slots, 4*len(d.slots)))
+		clear(Resize(&d.slots, 2*len(d.slots)))
 		shift, mask := d.shift(), len(d.slots)-1
 		for code, key := range d.keys {
 			slot := slotOf(key, shift)
@@ -52,46 +54,56 @@ func (d *dictionary) add(key uint64, slot int) int32 {
 	return int32(len(d.keys) - 1)
 }
 
-// encodeNumbers sets codes to those of numbers.
+// encodeNumbers sets codes to those of numbers. A large table is in no fast cache, and a mispredicted branch would
+// make each miss wait for the one before. So it first tries each number's first slot with no branch at all.
 func (d *dictionary) encodeNumbers(codes []int32, numbers []uint64) {
-	for i := 0; i < len(numbers); i++ {
-		i += d.encodeKnown(codes[i:], numbers[i:])
-		if i == len(numbers) {
-			return
+	var missed [256]uint8
+	for len(numbers) > 0 {
+		block := numbers[:min(len(numbers), len(missed))]
+		codes, numbers = codes[:len(numbers)], numbers[len(block):]
+		if len(d.keys) == 0 {
+			d.encodeNumber(block[0])
 		}
-		slot := slotOf(numbers[i], d.shift())
-		for d.slots[slot] != 0 {
-			slot = (slot + 1) & (len(d.slots) - 1)
+		for _, i := range missed[:d.guess(codes, block, &missed)] {
+			codes[i] = d.encodeNumber(block[i])
 		}
-		codes[i] = d.add(numbers[i], slot)
+		codes = codes[len(block):]
 	}
 }
 
-// encodeKnown stops at the first number that is new, and returns its place. It makes no call, so its state stays in registers.
-func (d *dictionary) encodeKnown(codes []int32, numbers []uint64) int {
+// guess sets each code to what the number's first slot holds, and returns how many of those are wrong.
+func (d *dictionary) guess(codes []int32, numbers []uint64, missed *[256]uint8) (wrong int) {
 	slots, keys, shift := d.slots, d.keys, d.shift()
 	codes = codes[:len(numbers)]
 	for i, number := range numbers {
-		for slot := slotOf(number, shift); ; slot = (slot + 1) & (len(slots) - 1) {
-			code := slots[slot] - 1
-			if uint(code) >= uint(len(keys)) {
-				return i
-			}
-			if keys[code] == number {
-				codes[i] = code
-				break
-			}
+		code := slots[slotOf(number, shift)] - 1
+		codes[i] = code - code>>31 // An empty slot gives 0.
+	}
+	for i, code := range codes {
+		missed[uint8(wrong)] = uint8(i)
+		wrong += One(keys[code] != numbers[i])
+	}
+	return wrong
+}
+
+func (d *dictionary) encodeNumber(number uint64) int32 {
+	slot := slotOf(number, d.shift())
+	for ; d.slots[slot] != 0; slot = (slot + 1) & (len(d.slots) - 1) {
+		if code := d.slots[slot] - 1; d.keys[code] == number {
+			return code
 		}
 	}
-	return len(numbers)
+	return d.add(number, slot)
 }
+
+func (d *dictionary) text(code int) []byte { return d.data[d.spans[code][0]:d.spans[code][1]] }
 
 // encodeText returns a text's code. withLength is set unless the column's values have a fixed length.
 func (d *dictionary) encodeText(text *Text, withLength bool) int32 {
 	slot := slotOf(text.Hash, d.shift())
 	for ; d.slots[slot] != 0; slot = (slot + 1) & (len(d.slots) - 1) {
 		code := d.slots[slot] - 1
-		if span := d.spans[code]; d.keys[code] == text.Hash && bytes.Equal(d.data[span[0]:span[1]], text.Data) {
+		if d.keys[code] == text.Hash && bytes.Equal(d.text(int(code)), text.Data) {
 			return code
 		}
 	}

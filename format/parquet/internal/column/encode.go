@@ -3,6 +3,7 @@ package column
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/parquet-go/bitpack/unsafecast"
 	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
@@ -11,13 +12,15 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 )
 
-// A column keeps an encoding of its inputs, or gets one of three that pyarrow, DuckDB, polars and Spark all read: plain,
-// dictionary, or deltas for integers. Byte-stream split is often the smallest for floats, but Spark's usual reader lacks
+// A column keeps an encoding of its inputs, or gets one of four that pyarrow, DuckDB, polars and Spark all read: plain,
+// dictionary, deltas for integers, or lengths as deltas for texts.
+// Byte-stream split is often the smallest for floats, but Spark's usual reader lacks
 // it, so it is only ever kept.
 
 const (
-	// Encodings of numbers are compared on this many values, if a chunk's first page has them.
+	// Encodings are compared on this many values, or on texts of this many bytes, if a chunk's first page has them.
 	trialValues = 4096
+	trialBytes  = 64 << 10
 	// A dictionary costs several times the processor time of deltas, so it must save this part of the bytes.
 	dictionaryHandicap = 1.05
 )
@@ -39,7 +42,8 @@ func (p *Plan) followInputs() {
 	if p.Categories != nil {
 		p.encoding = footer.RLEDictionary
 	}
-	p.decided = p.Leaf.HasTexts() || p.Leaf.Type == footer.Boolean
+	// A dictionary of texts is kept, since inputs that did not pay for one would have given it up.
+	p.decided = p.Leaf.Type == footer.Boolean || p.Leaf.HasTexts() && (p.encoding != footer.Plain || p.Leaf.Width > 0)
 }
 
 func (l *Leaf) allows(encoding footer.Encoding) bool {
@@ -63,17 +67,19 @@ func (l *Leaf) allows(encoding footer.Encoding) bool {
 	}
 }
 
-// tryEncodings decides on the encoding that makes the least of the first numbers, in their merged order.
+// tryEncodings decides on the encoding that makes the least of the first values, in their merged order.
 func (w *Writer) tryEncodings() error {
-	if len(w.numbers) < trialValues {
+	if max(len(w.numbers), len(w.offsets)-1) < trialValues && w.offsets[len(w.offsets)-1] < trialBytes {
 		return nil
 	}
+	defer w.useEncoding()
 	plan, inputs := w.plan, &w.plan.Inputs
 	least := math.Inf(1)
 	for encoding, wanted := range [...]bool{
-		footer.Plain:             !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
-		footer.DeltaBinaryPacked: w.leaf.hasIntegers(),
-		footer.ByteStreamSplit:   inputs.uses(footer.ByteStreamSplit),
+		footer.Plain:                !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
+		footer.DeltaBinaryPacked:    w.leaf.hasIntegers(),
+		footer.DeltaLengthByteArray: w.leaf.HasTexts(),
+		footer.ByteStreamSplit:      inputs.uses(footer.ByteStreamSplit) && !w.leaf.HasTexts(),
 	} {
 		if !wanted {
 			continue
@@ -87,28 +93,35 @@ func (w *Writer) tryEncodings() error {
 		}
 	}
 	plan.encoding, plan.decided = plan.fallback, true
-	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 {
+	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 || w.leaf.HasTexts() {
 		return nil
 	}
+	w.dictionary.reset(trialValues)
 	size, err := w.bytesPerValue(footer.RLEDictionary)
 	// A sample has too few values to show what a whole chunk's dictionary and codes take. The inputs' chunks show that.
 	size += float64(inputs.dictionaryBytes) / float64(inputs.values[footer.RLEDictionary])
-	moreEntries := float64(inputs.entries) / float64(inputs.dictionaries) / float64(len(w.dictionary.keys))
+	moreEntries := float64(inputs.entriesPerDictionary()) / float64(len(w.dictionary.keys))
 	size += min(size, math.Log2(max(moreEntries, 1))/8)
-	w.dictionary.reset()
 	if size*dictionaryHandicap < least {
 		plan.encoding = footer.RLEDictionary
 	}
 	return err
 }
 
-func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
+func (w *Writer) bytesPerValue(encoding footer.Encoding) (_ float64, err error) {
 	w.page = w.page[:0]
-	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
+	n := trialValues
+	if w.leaf.HasTexts() {
+		n = min(n, len(w.offsets)-1)
+		err = w.encodeValues(encoding, w.offsets[:n+1])
+	} else {
+		err = w.encodeNumbers(w.numbers[:n], encoding)
+	}
+	if err != nil {
 		return 0, err
 	}
 	stored, err := compress(w.chunk.Metadata.Codec, &w.packed, w.page)
-	return float64(len(stored)) / trialValues, err
+	return float64(len(stored)) / float64(n), err
 }
 
 // encodePage sets w.page to the current page's levels and values.
@@ -121,7 +134,7 @@ func (w *Writer) encodePage() error {
 		return err
 	}
 	if w.leaf.HasTexts() {
-		return w.encodeValues(w.encoding)
+		return w.encodeValues(w.encoding, w.offsets)
 	}
 	return w.encodeNumbers(w.numbers, w.encoding)
 }
@@ -144,10 +157,10 @@ func (w *Writer) encodeNumbers(numbers []uint64, encoding footer.Encoding) (err 
 		return w.appendLevels(narrow(&w.data, numbers), 1)
 	case encoding == footer.RLEDictionary:
 		w.dictionary.encodeNumbers(Resize(&w.codes, len(numbers)), numbers)
-		return w.encodeValues(encoding)
+		return w.encodeValues(encoding, nil)
 	case encoding == footer.ByteStreamSplit:
 		w.data = w.leaf.appendPlain(w.data[:0], numbers)
-		return w.encodeValues(encoding)
+		return w.encodeValues(encoding, nil)
 	case w.leaf.Width == 4:
 		w.encoded, err = new(delta.BinaryPackedEncoding).EncodeInt32(w.encoded, narrow(&w.integers32, numbers))
 	default:
@@ -166,22 +179,42 @@ func narrow[T byte | int32](to *[]T, numbers []uint64) []T {
 }
 
 // encodeValues appends what waits in codes, or in data and offsets, to the page.
-func (w *Writer) encodeValues(encoding footer.Encoding) (err error) {
+func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err error) {
 	switch encoding {
 	case footer.RLEDictionary:
-		w.encoded, err = new(rle.DictionaryEncoding).EncodeInt32(w.encoded, w.codes)
+		width := bits.Len(uint(max(len(w.dictionary.keys), 1) - 1))
+		w.page = append(w.page, byte(width))
+		w.encoded, err = (&rle.Encoding{BitWidth: width}).EncodeInt32(w.encoded, w.codes)
 	case footer.ByteStreamSplit:
 		w.encoded, err = new(bytestreamsplit.Encoding).EncodeFixedLenByteArray(w.encoded, w.data, w.leaf.Width)
 	case footer.DeltaByteArray:
-		w.encoded, err = new(delta.ByteArrayEncoding).EncodeByteArray(w.encoded, w.data, w.offsets)
+		w.encoded, err = new(delta.ByteArrayEncoding).EncodeByteArray(w.encoded, w.data, offsets)
 	case footer.DeltaLengthByteArray:
-		w.encoded, err = new(delta.LengthByteArrayEncoding).EncodeByteArray(w.encoded, w.data, w.offsets)
+		lengths := Resize(&w.integers32, len(offsets)-1)
+		for i := range lengths {
+			lengths[i] = int32(offsets[i+1] - offsets[i])
+		}
+		w.encoded, err = new(delta.BinaryPackedEncoding).EncodeInt32(w.encoded, lengths)
+		w.page = append(append(w.page, w.encoded...), w.data[:offsets[len(lengths)]]...)
+		return err
 	default:
-		w.page = append(w.page, w.data...)
+		w.appendPlainTexts(offsets)
 		return nil
 	}
 	w.page = append(w.page, w.encoded...)
 	return err
+}
+
+func (w *Writer) appendPlainTexts(offsets []uint32) {
+	if w.leaf.Width > 0 {
+		w.page = append(w.page, w.data...)
+		return
+	}
+	page := w.page
+	for i, end := range offsets[1:] {
+		page = append(binary.LittleEndian.AppendUint32(page, end-offsets[i]), w.data[offsets[i]:end]...)
+	}
+	w.page = page
 }
 
 // appendPlain appends numbers in the plain encoding.

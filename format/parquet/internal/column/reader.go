@@ -21,6 +21,9 @@ type Reader struct {
 	items, read              int
 	definitions, repetitions []byte
 	values                   valueReader
+	// skipped says that the page at first, which may be a dictionary, was passed over.
+	skipped bool
+	first   int64
 }
 
 // Open starts on a chunk.
@@ -30,7 +33,7 @@ func (r *Reader) Open(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData
 	}
 	r.leaf, r.items, r.read = leaf, 0, 0
 	r.pages.open(file, chunk)
-	r.pageOffset = r.pages.next
+	r.first, r.skipped = r.pages.next, false
 	r.values.open(leaf)
 	return nil
 }
@@ -62,16 +65,7 @@ func (r *Reader) MoveTo(to Position) error {
 	if to.Page < r.pages.next || to.Page > r.pages.end {
 		return errors.New("its page index points outside its chunk")
 	}
-	if r.pages.next < to.Page && to.Page < r.pages.end {
-		if err := r.pages.readHeader(); err != nil {
-			return err
-		}
-		if r.pages.header.Type == footer.DictionaryPage {
-			if err := r.values.readDictionary(&r.pages); err != nil {
-				return err
-			}
-		}
-	}
+	r.skipped = r.pages.next < to.Page
 	r.pages.next = to.Page
 	if to.Items == 0 {
 		return nil
@@ -149,9 +143,12 @@ func (r *Reader) fill() (bool, error) {
 	for r.read == r.items && r.pages.more() {
 		offset := r.pages.next
 		err := r.pages.readHeader()
-		n, _ := r.pages.values()
+		n, encoding := r.pages.values()
 		switch {
 		case err != nil:
+		case r.skipped && isCoded(encoding):
+			err = r.readSkippedDictionary()
+			r.pages.next = offset
 		case r.pages.header.Type == footer.DictionaryPage:
 			err = r.values.readDictionary(&r.pages)
 		case n > 0:
@@ -163,6 +160,15 @@ func (r *Reader) fill() (bool, error) {
 		}
 	}
 	return r.read < r.items, nil
+}
+
+// readSkippedDictionary waits until a page needs it, since a chunk's later pages often do without.
+func (r *Reader) readSkippedDictionary() error {
+	r.pages.next, r.skipped = r.first, false
+	if err := r.pages.readHeader(); err != nil || r.pages.header.Type != footer.DictionaryPage {
+		return err
+	}
+	return r.values.readDictionary(&r.pages)
 }
 
 func (r *Reader) readPage() error {
@@ -231,17 +237,18 @@ func (r *Reader) readItems(v *Vector, n int) error {
 
 // spread moves the last present values of slots forward to their items' places, and puts null in the others.
 func spread[T any](slots []T, present int, definitions []byte, most byte, null T) {
-	choices := [2]T{null}
 	from := len(slots) - present
 	if from == 0 {
 		return
 	}
 	i := 0
 	for ; from < len(slots); i++ {
-		has := One(definitions[i] == most)
-		choices[1] = slots[from]
-		slots[i] = choices[has&1]
-		from += has
+		value, has := slots[from], definitions[i] == most
+		if !has {
+			value = null
+		}
+		slots[i] = value
+		from += One(has)
 	}
 	Fill(slots[i:], null)
 }

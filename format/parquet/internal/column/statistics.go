@@ -3,6 +3,7 @@ package column
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -96,25 +97,36 @@ func (s *statistics) addText(text []byte) {
 	s.hasTexts = true
 }
 
-func (s *statistics) addTexts(texts []*Text) {
-	if !s.usable || len(texts) == 0 {
+// addTexts takes texts that lie in data between offsets.
+func (s *statistics) addTexts(data []byte, offsets []uint32) {
+	if !s.usable {
 		return
 	}
-	compare := bytes.Compare
-	if s.leaf.Order == Signed {
-		compare = compareIntegers
-	}
-	least, most := texts[0].Data, texts[0].Data
-	for _, text := range texts[1:] {
-		if compare(text.Data, most) > 0 {
-			most = text.Data
-		} else if compare(text.Data, least) < 0 {
-			least = text.Data
+	// Most texts are between the bounds by their first bytes, which takes no call.
+	var least, most prefix
+	for i, end := range offsets[1:] {
+		text := data[offsets[i]:end]
+		if p := prefixOf(text); s.leaf.Order == Unsigned && least.below(p) && p.below(most) {
+			continue
 		}
+		s.addText(text)
+		least, most = prefixOf(s.least), prefixOf(s.most)
 	}
-	s.addText(least)
-	s.addText(most)
 }
+
+// prefix is a text's first 16 bytes, and zeros after its end. If one is below another, so is its text.
+type prefix struct{ high, low uint64 }
+
+func prefixOf(text []byte) prefix {
+	if len(text) >= 16 {
+		return prefix{binary.BigEndian.Uint64(text), binary.BigEndian.Uint64(text[8:])}
+	}
+	var whole [16]byte
+	copy(whole[:], text)
+	return prefix{binary.BigEndian.Uint64(whole[:]), binary.BigEndian.Uint64(whole[8:])}
+}
+
+func (p prefix) below(q prefix) bool { return p.high < q.high || p.high == q.high && p.low < q.low }
 
 // boundNumbers sets least and most.
 func (s *statistics) boundNumbers(numbers []uint64) {
@@ -131,9 +143,12 @@ func (s *statistics) boundNumbers(numbers []uint64) {
 }
 
 func boundIntegers[T int64 | uint64](numbers []uint64) [2]uint64 {
-	least, most := T(numbers[0]), T(numbers[0])
-	for _, number := range numbers {
-		least, most = min(least, T(number)), max(most, T(number))
+	last := T(numbers[len(numbers)-1])
+	least, most := last, last
+	// Taking two at a time halves the steps that must wait for each other.
+	for ; len(numbers) >= 2; numbers = numbers[2:] {
+		a, b := T(numbers[0]), T(numbers[1])
+		least, most = min(least, min(a, b)), max(most, max(a, b))
 	}
 	return [2]uint64{uint64(least), uint64(most)}
 }

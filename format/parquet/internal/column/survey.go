@@ -61,6 +61,10 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 
 func (u *Usage) uses(encoding footer.Encoding) bool { return u.values[encoding] > 0 }
 
+func (u *Usage) entriesPerDictionary() int {
+	return int(min(u.entries/max(u.dictionaries, 1), dictionaryBytes/8))
+}
+
 // usualEncoding is that of most values.
 func (u *Usage) usualEncoding() footer.Encoding { return footer.Encoding(largest(u.values[:])) }
 

@@ -257,7 +257,7 @@ func (r *valueReader) readPlainTexts(out []*Text, texts []Text) error {
 			return errShort
 		}
 		text := &texts[i]
-		text.Data, text.Hash, text.page = rest[:length], xxhash.Sum64(rest[:length]), 0
+		text.Data, text.Hash, text.chunk = rest[:length], xxhash.Sum64(rest[:length]), 0
 		out[i], rest = text, rest[length:]
 	}
 	r.plain = rest

@@ -2,7 +2,6 @@ package column
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -14,7 +13,7 @@ import (
 
 const (
 	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
-	pageItems = 1 << 15
+	pageItems = 1 << 16
 	pageBytes = 512 << 10
 	// Once its dictionary is this large, the rest of a chunk does without.
 	dictionaryBytes = 1 << 20
@@ -31,8 +30,10 @@ type Plan struct {
 	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
 	encoding, fallback footer.Encoding
 	decided            bool
-	// pages numbers the pages, from 1.
-	pages uint32
+	// chunks numbers the chunks, from 1.
+	chunks uint32
+	// storeRaw is how many more pages go without trying Zstandard, which has just saved next to nothing.
+	storeRaw int
 }
 
 // Sink is where pages wait until their file is put together.
@@ -61,9 +62,8 @@ type Writer struct {
 	chunk *Chunk
 	// encoding is that of the current page. It is not yet chosen for the first page of numbers.
 	encoding footer.Encoding
-	// firstPage is the number of the chunk's first page, and rows counts those of the pages that have ended.
-	firstPage uint32
-	rows      int64
+	// rows counts those of the pages that have ended.
+	rows int64
 
 	// The current page has items items. Its values wait in numbers, or if they are texts in codes, or in data and offsets.
 	items                    int
@@ -79,25 +79,30 @@ type Writer struct {
 	hashes []uint64
 
 	present               []*Text
+	seen                  []byte
 	integers32            []int32
 	page, encoded, packed []byte
 }
 
 // Start begins a chunk.
 func (w *Writer) Start(plan *Plan, sink Sink) {
-	plan.pages++
-	w.plan, w.leaf, w.sink, w.firstPage, w.rows, w.hashes = plan, plan.Leaf, sink, plan.pages, 0, w.hashes[:0]
+	plan.chunks++
+	w.plan, w.leaf, w.sink, w.rows, w.hashes = plan, plan.Leaf, sink, 0, w.hashes[:0]
 	w.chunk = &Chunk{Metadata: footer.ColumnMetaData{Type: w.leaf.Type, Codec: plan.Inputs.usualCodec()}}
 	w.resetPage()
-	w.dictionary.reset()
 	w.statistics.reset(w.leaf)
 	if !plan.decided {
 		plan.followInputs()
 	}
-	w.encoding = plan.encoding
+	w.useEncoding()
 	for _, category := range plan.Categories {
 		w.dictionary.encodeText(NewText(category), true)
 	}
+}
+
+func (w *Writer) useEncoding() {
+	w.encoding = w.plan.encoding
+	w.dictionary.reset(w.plan.Inputs.entriesPerDictionary() * One(w.encoding == footer.RLEDictionary))
 }
 
 func (w *Writer) resetPage() {
@@ -170,28 +175,23 @@ func appendPresent[T any](to *[]T, slots []T, definitions []byte, most byte) {
 
 func (w *Writer) addTexts(texts []*Text) {
 	if w.encoding == footer.RLEDictionary {
-		codes, page := Extend(&w.codes, len(texts))[:len(texts)], w.plan.pages
+		codes, chunk := Extend(&w.codes, len(texts))[:len(texts)], w.plan.chunks
 		for i, text := range texts {
-			if text.page != page {
-				w.meet(text)
+			if text.chunk != chunk {
+				text.chunk, text.code = chunk, w.dictionary.encodeText(text, w.leaf.Width == 0)
 			}
 			codes[i] = text.code
 		}
 		return
 	}
-	w.statistics.addTexts(texts)
-	data := w.data
-	if w.encoding == footer.Plain && w.leaf.Width == 0 {
-		for _, text := range texts {
-			data = append(binary.LittleEndian.AppendUint32(data, uint32(len(text.Data))), text.Data...)
-		}
-	} else {
-		for _, text := range texts {
-			data = append(data, text.Data...)
-			w.offsets = append(w.offsets, uint32(len(data)))
-		}
+	first := len(w.offsets)
+	data, offsets := w.data, Extend(&w.offsets, len(texts))[:len(texts)]
+	for i, text := range texts {
+		data = append(data, text.Data...)
+		offsets[i] = uint32(len(data))
 	}
 	w.data = data
+	w.statistics.addTexts(data, w.offsets[first-1:])
 	if w.filtersEveryValue() {
 		for _, text := range texts {
 			w.hashes = append(w.hashes, text.Hash)
@@ -199,13 +199,21 @@ func (w *Writer) addTexts(texts []*Text) {
 	}
 }
 
-// meet does what is needed only once for each page in which an entry of an input's dictionary appears.
-func (w *Writer) meet(text *Text) {
-	if text.page < w.firstPage {
-		text.code = w.dictionary.encodeText(text, w.leaf.Width == 0)
+// boundCodedTexts compares each entry of the dictionary that the page has once, however often it has it.
+func (w *Writer) boundCodedTexts() {
+	if w.encoding != footer.RLEDictionary || !w.leaf.HasTexts() {
+		return
 	}
-	text.page = w.plan.pages
-	w.statistics.addText(text.Data)
+	seen := Resize(&w.seen, len(w.dictionary.keys))
+	clear(seen)
+	for _, code := range w.codes {
+		seen[code] = 1
+	}
+	for code, inPage := range seen {
+		if inPage != 0 {
+			w.statistics.addText(w.dictionary.text(code))
+		}
+	}
 }
 
 func (w *Writer) endPage() error {
@@ -216,7 +224,6 @@ func (w *Writer) endPage() error {
 		if err := w.tryEncodings(); err != nil {
 			return err
 		}
-		w.encoding = w.plan.encoding
 	}
 	if err := w.encodePage(); err != nil {
 		return err
@@ -234,6 +241,7 @@ func (w *Writer) endPage() error {
 		footer.PageLocation{Offset: offset, CompressedPageSize: int32(extent.Length), FirstRowIndex: w.rows})
 	w.chunk.Metadata.NumValues += int64(w.items)
 	w.rows += int64(w.items - len(w.repetitions) + bytes.Count(w.repetitions, []byte{0}))
+	w.boundCodedTexts()
 	w.statistics.endPage(w.numbers, w.items, nulls)
 	if w.encoding != footer.RLEDictionary && w.filtersEveryValue() {
 		w.hashes = w.leaf.appendHashes(w.hashes, w.numbers)
@@ -245,7 +253,6 @@ func (w *Writer) endPage() error {
 			w.plan.encoding, w.plan.decided = w.plan.fallback, true
 		}
 	}
-	w.plan.pages++
 	w.resetPage()
 	return nil
 }
@@ -256,7 +263,7 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	if len(page) > maxPageBytes {
 		return Extent{}, errors.New("a row takes over 1 GiB in one column")
 	}
-	stored, err := compress(metadata.Codec, &w.packed, page)
+	stored, err := w.compress(page, header.Type == footer.DataPage)
 	if err != nil {
 		return Extent{}, err
 	}
@@ -272,6 +279,29 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	}
 	metadata.EncodingStats[at].Count++
 	return extent, err
+}
+
+// Bit-packed values often hardly compress. If a page shrinks by under this part, the next few are not tried.
+const (
+	leastSaving   = 0.04
+	pagesLeftRaw  = 7
+	leastRawBytes = 4 << 10
+)
+
+func (w *Writer) compress(page []byte, hasData bool) ([]byte, error) {
+	codec := w.chunk.Metadata.Codec
+	if codec != footer.Zstd || !hasData || len(page) < leastRawBytes {
+		return compress(codec, &w.packed, page)
+	}
+	if w.plan.storeRaw > 0 {
+		w.plan.storeRaw--
+		return rawZstdFrame(&w.packed, page), nil
+	}
+	stored, err := compress(codec, &w.packed, page)
+	if float64(len(stored)) > (1-leastSaving)*float64(len(page)) {
+		w.plan.storeRaw = pagesLeftRaw
+	}
+	return stored, err
 }
 
 func (w *Writer) writeAfter(header any, body []byte) (Extent, error) {

@@ -1,0 +1,54 @@
+package parquet_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	inputs = flag.String("inputs", "", "a folder of files for BenchmarkFolder, such as peers/merges/shapes.py makes")
+	sortBy = flag.String("sort-by", "series,time", "their sort columns")
+)
+
+func BenchmarkSmallJob(b *testing.B) {
+	tb := largeTable(b, 100)
+	tb.runs = slices.Repeat(tb.runs, 5)
+	benchmarkMerge(b, tb)
+}
+
+func BenchmarkLargeJob(b *testing.B) { benchmarkMerge(b, largeTable(b, 1_000_000)) }
+
+func BenchmarkFolder(b *testing.B) {
+	if *inputs == "" {
+		b.Skip("there is no -inputs")
+	}
+	names, _ := filepath.Glob(filepath.Join(*inputs, "*.parquet"))
+	tb := newTable(strings.Split(*sortBy, ",")...)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		if err != nil {
+			b.Fatal(err)
+		}
+		tb.mustIngest(b, data)
+	}
+	benchmarkMerge(b, tb)
+}
+
+// benchmarkMerge leaves out the first job, which is read back.
+func benchmarkMerge(b *testing.B, tb *table) {
+	result, err := tb.tryMerge(tb.runs)
+	b.ReportAllocs()
+	for err == nil && b.Loop() {
+		tb.names = 100
+		_, err = tb.tryMerge(tb.runs)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(float64(b.N)*float64(result.Files[0].Rows)/b.Elapsed().Seconds(), "rows/s")
+	b.ReportMetric(float64(result.Files[0].Bytes)/(1<<20), "MiB/output")
+}

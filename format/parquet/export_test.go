@@ -1,0 +1,24 @@
+package parquet
+
+import "github.com/quarrystone/tamp/format/internal/readback"
+
+// ForgetAudits makes the next job of each schema the first.
+func ForgetAudits() { audits = readback.Sample{} }
+
+// Misalign plants a bug: in each batch of several runs, two rows trade their values of one column.
+func Misalign(path string) (restore func()) {
+	reorder = func(leaf *node, order []uint16) []uint16 {
+		if leaf.path != path {
+			return order
+		}
+		return append([]uint16{order[1], order[0]}, order[2:]...)
+	}
+	return func() { reorder = nil }
+}
+
+// ShrinkWindows makes each row group a window, and lets no reader stay open between them.
+func ShrinkWindows() (restore func()) {
+	before := sizes
+	sizes.groupRows, sizes.windowRows, sizes.openReaderFactor = batchRows, 1, 0
+	return func() { sizes = before }
+}
