@@ -26,8 +26,10 @@ const (
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shard time. It never falls.
-	TimeMs        int64      `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Commands      []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	TimeMs   int64      `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The clock by which runs age. It is shard time, except that it goes on while the shard is idle.
+	AgeMs         int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +78,13 @@ func (x *Entry) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Entry) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The credential that sent it, or 0.
@@ -94,6 +103,7 @@ type Command struct {
 	//	*Command_Expire
 	//	*Command_Narrow
 	//	*Command_RecordLives
+	//	*Command_MergeStep
 	//	*Command_Collected
 	//	*Command_Reincarnate
 	//	*Command_Backup
@@ -264,6 +274,15 @@ func (x *Command) GetRecordLives() *RecordLives {
 	if x != nil {
 		if x, ok := x.Op.(*Command_RecordLives); ok {
 			return x.RecordLives
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMergeStep() *MergeStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_MergeStep); ok {
+			return x.MergeStep
 		}
 	}
 	return nil
@@ -486,6 +505,10 @@ type Command_RecordLives struct {
 	RecordLives *RecordLives `protobuf:"bytes,80,opt,name=record_lives,json=recordLives,proto3,oneof"`
 }
 
+type Command_MergeStep struct {
+	MergeStep *MergeStep `protobuf:"bytes,70,opt,name=merge_step,json=mergeStep,proto3,oneof"`
+}
+
 type Command_Collected struct {
 	// From the collector.
 	Collected *Collected `protobuf:"bytes,12,opt,name=collected,proto3,oneof"`
@@ -590,6 +613,8 @@ func (*Command_Expire) isCommand_Op() {}
 func (*Command_Narrow) isCommand_Op() {}
 
 func (*Command_RecordLives) isCommand_Op() {}
+
+func (*Command_MergeStep) isCommand_Op() {}
 
 func (*Command_Collected) isCommand_Op() {}
 
@@ -827,11 +852,13 @@ type Grant struct {
 	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Window    int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
 	// Rising.
-	Positions     []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Session       uint64   `protobuf:"fixed64,6,opt,name=session,proto3" json:"session,omitempty"`
-	Call          uint64   `protobuf:"varint,7,opt,name=call,proto3" json:"call,omitempty"`
-	Worker        string   `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
-	Build         string   `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	Positions []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Session   uint64   `protobuf:"fixed64,6,opt,name=session,proto3" json:"session,omitempty"`
+	Call      uint64   `protobuf:"varint,7,opt,name=call,proto3" json:"call,omitempty"`
+	Worker    string   `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
+	Build     string   `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	// If set, the runs are held by a new merge in parts, and the job is its first part.
+	Round         *MergeRound `protobuf:"bytes,70,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +956,240 @@ func (x *Grant) GetBuild() string {
 	return ""
 }
 
+func (x *Grant) GetRound() *MergeRound {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+// Goes on with a merge in parts that has no jobs left. With positions instead of a merge, it starts one.
+type MergeStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Merge         uint64                 `protobuf:"varint,2,opt,name=merge,proto3" json:"merge,omitempty"`
+	Partition     string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window        int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
+	Positions     []uint64               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Round         *MergeRound            `protobuf:"bytes,6,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeStep) Reset() {
+	*x = MergeStep{}
+	mi := &file_internal_wire_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeStep) ProtoMessage() {}
+
+func (x *MergeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
+func (*MergeStep) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MergeStep) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *MergeStep) GetMerge() uint64 {
+	if x != nil {
+		return x.Merge
+	}
+	return 0
+}
+
+func (x *MergeStep) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *MergeStep) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *MergeStep) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *MergeStep) GetRound() *MergeRound {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+// The jobs that a merge does next. With none, the merge ends.
+type MergeRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many rounds came before, so that a repeated step does nothing.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// All packs, in key order, or all in place, by position and then by key.
+	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The first round says these, for the planning of later ones. A purge touches only files with tombstones.
+	Purge         bool `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	MayCut        bool `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRound) Reset() {
+	*x = MergeRound{}
+	mi := &file_internal_wire_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRound) ProtoMessage() {}
+
+func (x *MergeRound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRound.ProtoReflect.Descriptor instead.
+func (*MergeRound) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MergeRound) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *MergeRound) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *MergeRound) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
+}
+
+func (x *MergeRound) GetMayCut() bool {
+	if x != nil {
+		return x.MayCut
+	}
+	return false
+}
+
+// One job of a merge. A pack takes every file of the merge in a key range. With a position, it instead
+// rewrites that run's one file with this range, in place.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinKey        []byte                 `protobuf:"bytes,1,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
+	MaxKey        []byte                 `protobuf:"bytes,2,opt,name=max_key,json=maxKey,proto3" json:"max_key,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	CutKeys       [][]byte               `protobuf:"bytes,4,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_wire_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Part) GetMinKey() []byte {
+	if x != nil {
+		return x.MinKey
+	}
+	return nil
+}
+
+func (x *Part) GetMaxKey() []byte {
+	if x != nil {
+		return x.MaxKey
+	}
+	return nil
+}
+
+func (x *Part) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Part) GetCutKeys() [][]byte {
+	if x != nil {
+		return x.CutKeys
+	}
+	return nil
+}
+
 // Closes a lease or a block, unless its deadline has moved past the entry's time.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -939,7 +1200,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1212,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1225,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expire) GetCounter() uint64 {
@@ -979,14 +1240,16 @@ type Narrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// If set, the job keeps only the run at this position, quarantined. Otherwise it splits in half.
-	Quarantine    uint64 `protobuf:"varint,2,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Quarantine uint64 `protobuf:"varint,2,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// The bad file, if it is known. A part of a merge keeps only this file.
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Narrow) Reset() {
 	*x = Narrow{}
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1261,7 @@ func (x *Narrow) String() string {
 func (*Narrow) ProtoMessage() {}
 
 func (x *Narrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1274,7 @@ func (x *Narrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrow.ProtoReflect.Descriptor instead.
 func (*Narrow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Narrow) GetJob() uint64 {
@@ -1026,6 +1289,13 @@ func (x *Narrow) GetQuarantine() uint64 {
 		return x.Quarantine
 	}
 	return 0
+}
+
+func (x *Narrow) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // Reports on a table's garbage records, which are numbered from 1 in the order made.
@@ -1046,7 +1316,7 @@ type Collected struct {
 
 func (x *Collected) Reset() {
 	*x = Collected{}
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1328,7 @@ func (x *Collected) String() string {
 func (*Collected) ProtoMessage() {}
 
 func (x *Collected) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1341,7 @@ func (x *Collected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collected.ProtoReflect.Descriptor instead.
 func (*Collected) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Collected) GetTable() uint64 {
@@ -1121,7 +1391,7 @@ type Reincarnate struct {
 
 func (x *Reincarnate) Reset() {
 	*x = Reincarnate{}
-	mi := &file_internal_wire_log_proto_msgTypes[8]
+	mi := &file_internal_wire_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1403,7 @@ func (x *Reincarnate) String() string {
 func (*Reincarnate) ProtoMessage() {}
 
 func (x *Reincarnate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[8]
+	mi := &file_internal_wire_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1416,7 @@ func (x *Reincarnate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reincarnate.ProtoReflect.Descriptor instead.
 func (*Reincarnate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reincarnate) GetIncarnation() uint32 {
@@ -1174,7 +1444,7 @@ type ReservePaths struct {
 
 func (x *ReservePaths) Reset() {
 	*x = ReservePaths{}
-	mi := &file_internal_wire_log_proto_msgTypes[9]
+	mi := &file_internal_wire_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1456,7 @@ func (x *ReservePaths) String() string {
 func (*ReservePaths) ProtoMessage() {}
 
 func (x *ReservePaths) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[9]
+	mi := &file_internal_wire_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1469,7 @@ func (x *ReservePaths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservePaths.ProtoReflect.Descriptor instead.
 func (*ReservePaths) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReservePaths) GetTable() uint64 {
@@ -1230,7 +1500,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_internal_wire_log_proto_msgTypes[10]
+	mi := &file_internal_wire_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1512,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[10]
+	mi := &file_internal_wire_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1525,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterRecord) GetVersion() uint64 {
@@ -1292,7 +1562,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_internal_wire_log_proto_msgTypes[11]
+	mi := &file_internal_wire_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1574,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[11]
+	mi := &file_internal_wire_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1587,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Divergence) GetMembers() []uint64 {
@@ -1345,7 +1615,7 @@ type RecordLives struct {
 
 func (x *RecordLives) Reset() {
 	*x = RecordLives{}
-	mi := &file_internal_wire_log_proto_msgTypes[12]
+	mi := &file_internal_wire_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1627,7 @@ func (x *RecordLives) String() string {
 func (*RecordLives) ProtoMessage() {}
 
 func (x *RecordLives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[12]
+	mi := &file_internal_wire_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1640,7 @@ func (x *RecordLives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLives.ProtoReflect.Descriptor instead.
 func (*RecordLives) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordLives) GetLives() []uint64 {
@@ -1384,10 +1654,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"P\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
-	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\"\xde\r\n" +
+	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x95\x0e\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
 	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
@@ -1403,7 +1674,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06expire\x18\n" +
 	" \x01(\v2\x11.tamp.wire.ExpireH\x00R\x06expire\x12+\n" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x12;\n" +
-	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x124\n" +
+	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x125\n" +
+	"\n" +
+	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
@@ -1444,7 +1717,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
 	"\x04poll\x18\x03 \x01(\v2\x14.tamp.v1.PollRequestR\x04poll\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12!\n" +
-	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\xdf\x01\n" +
+	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\x8c\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1c\n" +
@@ -1454,14 +1727,34 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\a \x01(\x04R\x04call\x12\x16\n" +
 	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
-	"\x05build\x18\t \x01(\tR\x05build\"\"\n" +
+	"\x05build\x18\t \x01(\tR\x05build\x12+\n" +
+	"\x05round\x18F \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xb8\x01\n" +
+	"\tMergeStep\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
+	"\x05merge\x18\x02 \x01(\x04R\x05merge\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
+	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12+\n" +
+	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"z\n" +
+	"\n" +
+	"MergeRound\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
+	"\x05parts\x18\x02 \x03(\v2\x0f.tamp.wire.PartR\x05parts\x12\x14\n" +
+	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x17\n" +
+	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\"o\n" +
+	"\x04Part\x12\x17\n" +
+	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
+	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
+	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\"\"\n" +
 	"\x06Expire\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\":\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"N\n" +
 	"\x06Narrow\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
 	"quarantine\x18\x02 \x01(\x04R\n" +
-	"quarantine\"\x87\x01\n" +
+	"quarantine\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\x87\x01\n" +
 	"\tCollected\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
@@ -1499,86 +1792,93 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
 	(*Result)(nil),                     // 2: tamp.wire.Result
 	(*Claim)(nil),                      // 3: tamp.wire.Claim
 	(*Grant)(nil),                      // 4: tamp.wire.Grant
-	(*Expire)(nil),                     // 5: tamp.wire.Expire
-	(*Narrow)(nil),                     // 6: tamp.wire.Narrow
-	(*Collected)(nil),                  // 7: tamp.wire.Collected
-	(*Reincarnate)(nil),                // 8: tamp.wire.Reincarnate
-	(*ReservePaths)(nil),               // 9: tamp.wire.ReservePaths
-	(*ClusterRecord)(nil),              // 10: tamp.wire.ClusterRecord
-	(*Divergence)(nil),                 // 11: tamp.wire.Divergence
-	(*RecordLives)(nil),                // 12: tamp.wire.RecordLives
-	(*v1.RenewRequest)(nil),            // 13: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 14: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 15: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 16: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 17: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 18: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 19: tamp.wire.BackupStep
-	(*StampStep)(nil),                  // 20: tamp.wire.StampStep
-	(*v1.CreateCredentialRequest)(nil), // 21: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 22: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 23: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 24: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 25: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 26: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 27: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 28: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 29: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 30: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 31: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 32: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 33: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 34: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 35: tamp.v1.Settings
+	(*MergeStep)(nil),                  // 5: tamp.wire.MergeStep
+	(*MergeRound)(nil),                 // 6: tamp.wire.MergeRound
+	(*Part)(nil),                       // 7: tamp.wire.Part
+	(*Expire)(nil),                     // 8: tamp.wire.Expire
+	(*Narrow)(nil),                     // 9: tamp.wire.Narrow
+	(*Collected)(nil),                  // 10: tamp.wire.Collected
+	(*Reincarnate)(nil),                // 11: tamp.wire.Reincarnate
+	(*ReservePaths)(nil),               // 12: tamp.wire.ReservePaths
+	(*ClusterRecord)(nil),              // 13: tamp.wire.ClusterRecord
+	(*Divergence)(nil),                 // 14: tamp.wire.Divergence
+	(*RecordLives)(nil),                // 15: tamp.wire.RecordLives
+	(*v1.RenewRequest)(nil),            // 16: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 17: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 18: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 19: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 20: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 21: tamp.v1.TakeBlockRequest
+	(*BackupStep)(nil),                 // 22: tamp.wire.BackupStep
+	(*StampStep)(nil),                  // 23: tamp.wire.StampStep
+	(*v1.CreateCredentialRequest)(nil), // 24: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 25: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 26: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 27: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 28: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 29: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 30: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
+	(*v1.ImportRequest)(nil),           // 32: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 33: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 34: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 35: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 36: tamp.v1.Drops
+	(*v1.PollRequest)(nil),             // 37: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 38: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
 	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	13, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	14, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	15, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	16, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	17, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	18, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	16, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	17, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	18, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	19, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	20, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	21, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
 	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
 	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	5,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	6,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	12, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	7,  // 13: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	8,  // 14: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	19, // 15: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	11, // 16: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	20, // 17: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	21, // 18: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	22, // 19: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	23, // 20: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	24, // 21: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	25, // 22: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	26, // 23: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	27, // 24: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	28, // 25: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	10, // 26: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	29, // 27: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	9,  // 28: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	30, // 29: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	31, // 30: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	32, // 31: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	33, // 32: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	34, // 33: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	35, // 34: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	8,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	9,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	15, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	5,  // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	10, // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	11, // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	22, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	14, // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	23, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	24, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	25, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	26, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	27, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	28, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	29, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	30, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	31, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	13, // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	32, // 28: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	12, // 29: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	33, // 30: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	34, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	35, // 32: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	36, // 33: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	37, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	38, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1601,6 +1901,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Expire)(nil),
 		(*Command_Narrow)(nil),
 		(*Command_RecordLives)(nil),
+		(*Command_MergeStep)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Backup)(nil),
@@ -1626,7 +1927,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -357,7 +357,9 @@ type Offer struct {
 	Clock  int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Finish int64 `protobuf:"varint,6,opt,name=finish,proto3" json:"finish,omitempty"`
 	// About how much each further grant adds to finish.
-	Step          int64 `protobuf:"varint,7,opt,name=step,proto3" json:"step,omitempty"`
+	Step int64 `protobuf:"varint,7,opt,name=step,proto3" json:"step,omitempty"`
+	// The jobs are only for workers that honour cut keys.
+	NeedsCuts     bool `protobuf:"varint,8,opt,name=needs_cuts,json=needsCuts,proto3" json:"needs_cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Offer) GetStep() int64 {
 		return x.Step
 	}
 	return 0
+}
+
+func (x *Offer) GetNeedsCuts() bool {
+	if x != nil {
+		return x.NeedsCuts
+	}
+	return false
 }
 
 // What became of one command.
@@ -630,7 +639,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x1b\n" +
 	"\tcommit_us\x18\n" +
 	" \x01(\rR\bcommitUs\x12\x14\n" +
-	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xa1\x01\n" +
+	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xc0\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
@@ -638,7 +647,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06finish\x18\x06 \x01(\x03R\x06finish\x12\x12\n" +
-	"\x04step\x18\a \x01(\x03R\x04step\"\xf1\x03\n" +
+	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
+	"\n" +
+	"needs_cuts\x18\b \x01(\bR\tneedsCuts\"\xf1\x03\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +

@@ -94,7 +94,9 @@ type CatalogHeader struct {
 	Backups     *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
 	Stamps      *Stamps  `protobuf:"bytes,100,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	// Runs name these by their places, from 1.
-	Builds []string `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
+	Builds []string      `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
+	AgeMs  int64         `protobuf:"varint,70,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Merges []*SavedMerge `protobuf:"bytes,71,rep,name=merges,proto3" json:"merges,omitempty"`
 	// The version of the cluster record that the settings came from.
 	ClusterVersion uint64 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The number of the last table made, and the highest id among the dropped tables that are forgotten.
@@ -260,6 +262,20 @@ func (x *CatalogHeader) GetStamps() *Stamps {
 func (x *CatalogHeader) GetBuilds() []string {
 	if x != nil {
 		return x.Builds
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetMerges() []*SavedMerge {
+	if x != nil {
+		return x.Merges
 	}
 	return nil
 }
@@ -962,8 +978,11 @@ type SavedJob struct {
 	Worker            string                 `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
 	Build             string                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
 	Trouble           *Trouble               `protobuf:"bytes,10,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set for a part of a merge.
+	Merge         uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
+	Part          *Part  `protobuf:"bytes,71,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedJob) Reset() {
@@ -1066,6 +1085,154 @@ func (x *SavedJob) GetTrouble() *Trouble {
 	return nil
 }
 
+func (x *SavedJob) GetMerge() uint64 {
+	if x != nil {
+		return x.Merge
+	}
+	return 0
+}
+
+func (x *SavedJob) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+type SavedMerge struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table     uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window    int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
+	// Of the runs that it began with.
+	Positions         []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Bytes             uint64   `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	FirstNumber       uint64   `protobuf:"varint,7,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	MayDropTombstones bool     `protobuf:"varint,8,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
+	Purge             bool     `protobuf:"varint,9,opt,name=purge,proto3" json:"purge,omitempty"`
+	MayCut            bool     `protobuf:"varint,10,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	Rounds            uint32   `protobuf:"varint,11,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	// Its last round has begun.
+	Ending        bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedMerge) Reset() {
+	*x = SavedMerge{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedMerge) ProtoMessage() {}
+
+func (x *SavedMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
+func (*SavedMerge) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SavedMerge) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *SavedMerge) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *SavedMerge) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetMayDropTombstones() bool {
+	if x != nil {
+		return x.MayDropTombstones
+	}
+	return false
+}
+
+func (x *SavedMerge) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
+}
+
+func (x *SavedMerge) GetMayCut() bool {
+	if x != nil {
+		return x.MayCut
+	}
+	return false
+}
+
+func (x *SavedMerge) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetEnding() bool {
+	if x != nil {
+		return x.Ending
+	}
+	return false
+}
+
 // A job's attempts that did not commit.
 type Trouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1091,7 +1258,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1270,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1283,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1201,7 +1368,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1380,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1393,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1271,7 +1438,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1450,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1463,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1397,7 +1564,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1576,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1589,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1472,7 +1639,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1651,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1664,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1525,7 +1692,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xf2\x06\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xb8\a\n" +
 	"\rCatalogHeader\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
@@ -1545,7 +1712,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
 	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12)\n" +
 	"\x06stamps\x18d \x01(\v2\x11.tamp.wire.StampsR\x06stamps\x12\x16\n" +
-	"\x06builds\x183 \x03(\tR\x06builds\x12'\n" +
+	"\x06builds\x183 \x03(\tR\x06builds\x12\x15\n" +
+	"\x06age_ms\x18F \x01(\x03R\x05ageMs\x12-\n" +
+	"\x06merges\x18G \x03(\v2\x15.tamp.wire.SavedMergeR\x06merges\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\x04R\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"last_table\x18= \x01(\x04R\tlastTable\x12'\n" +
@@ -1609,7 +1778,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0e_column_digest\"=\n" +
 	"\vHeldGarbage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xac\x02\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xe7\x02\n" +
 	"\bSavedJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
@@ -1621,7 +1790,24 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\t \x01(\tR\x05build\x12,\n" +
 	"\atrouble\x18\n" +
-	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\"\xc0\x02\n" +
+	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
+	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
+	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\"\xce\x02\n" +
+	"\n" +
+	"SavedMerge\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
+	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12!\n" +
+	"\ffirst_number\x18\a \x01(\x04R\vfirstNumber\x12.\n" +
+	"\x13may_drop_tombstones\x18\b \x01(\bR\x11mayDropTombstones\x12\x14\n" +
+	"\x05purge\x18\t \x01(\bR\x05purge\x12\x17\n" +
+	"\amay_cut\x18\n" +
+	" \x01(\bR\x06mayCut\x12\x16\n" +
+	"\x06rounds\x18\v \x01(\rR\x06rounds\x12\x16\n" +
+	"\x06ending\x18\f \x01(\bR\x06ending\"\xc0\x02\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1686,7 +1872,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1699,48 +1885,52 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*CommitSummary)(nil),     // 8: tamp.wire.CommitSummary
 	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
 	(*SavedJob)(nil),          // 10: tamp.wire.SavedJob
-	(*Trouble)(nil),           // 11: tamp.wire.Trouble
-	(*Blame)(nil),             // 12: tamp.wire.Blame
-	(*SavedLease)(nil),        // 13: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 14: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 15: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 16: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 17: tamp.v1.CredentialList
-	(*Backups)(nil),           // 18: tamp.wire.Backups
-	(*Stamps)(nil),            // 19: tamp.wire.Stamps
-	(*Divergence)(nil),        // 20: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 21: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 22: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 23: tamp.v1.Cells
-	(v1.ReleaseCause)(0),      // 24: tamp.v1.ReleaseCause
+	(*SavedMerge)(nil),        // 11: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 12: tamp.wire.Trouble
+	(*Blame)(nil),             // 13: tamp.wire.Blame
+	(*SavedLease)(nil),        // 14: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 15: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 16: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 17: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 18: tamp.v1.CredentialList
+	(*Backups)(nil),           // 19: tamp.wire.Backups
+	(*Stamps)(nil),            // 20: tamp.wire.Stamps
+	(*Divergence)(nil),        // 21: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 22: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 23: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 24: tamp.v1.Cells
+	(*Part)(nil),              // 25: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 26: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	16, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	17, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	17, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	18, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
 	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	18, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	19, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	14, // 6: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	20, // 7: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	3,  // 8: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	21, // 9: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	7,  // 10: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	9,  // 11: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	22, // 12: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	6,  // 13: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	23, // 14: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	8,  // 15: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	8,  // 16: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	11, // 17: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	24, // 18: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	12, // 19: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 20: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	20, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	11, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	21, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	3,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	22, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	7,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	9,  // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	23, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	6,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	24, // 15: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	8,  // 16: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	8,  // 17: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	12, // 18: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	25, // 19: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	26, // 20: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	13, // 21: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 22: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1758,7 +1948,7 @@ func file_internal_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,6 +101,9 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	for _, j := range c.allJobs() {
 		c.cancel(j)
 	}
+	for _, m := range c.Merges() {
+		c.giveUp(m)
+	}
 	for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
 		c.closeLease(l, lateVerdict)
 	}

@@ -17,7 +17,6 @@ const (
 	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
 	maxForcedMerges = 64
 	maxRecentAlters = 8
-	offerStepRuns   = 1024
 	// A thousand years.
 	maxRetentionSeconds = 1000 * 366 * 24 * 3600
 )
@@ -107,10 +106,6 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if !routine {
 		t.rememberAlter(fingerprint)
 	}
-	if req.GetPolicy() != nil {
-		size, pairs := t.measure()
-		c.setSize(t, size, pairs)
-	}
 	if cells := req.GetMerge(); cells != nil {
 		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
@@ -123,7 +118,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
 	} else if req.GetMerge() != nil {
-		c.offer(t, req.GetMerge())
+		c.observer.Forced(t, req.GetMerge())
 	}
 	return &wire.Outcome{Table: t.Info()}
 }
@@ -145,28 +140,11 @@ func (t *tableState) onlyMovesCutoff(req *tampv1.AlterTableRequest) bool {
 	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: t.table, Revision: t.revision, Retention: moved})
 }
 
-// offer has the observer look at some cells' runs again.
-func (c *Catalog) offer(t *Table, cells *tampv1.Cells) {
-	runs := make([]Run, 0, offerStepRuns)
-	t.Image().runsIn(cells, func(run *Run) bool {
-		if n := len(runs); n > 0 && runs[0].Cell != run.Cell {
-			c.observer.Freed(t, runs)
-			runs = runs[:0]
-		} else if n == offerStepRuns {
-			c.observer.Freed(t, runs)
-			runs = append(runs[:0], runs[n-1])
-		}
-		runs = append(runs, *run)
-		return true
-	})
-	c.observer.Freed(t, runs)
-}
-
 // Forced reports whether an operator has asked for the run at a place to be merged without waiting.
 // A job's run takes its oldest input's place, so the request holds until one run is left.
 func (t *tableState) Forced(at Place) bool {
 	for _, f := range t.forced {
-		if at.Position <= f.GetThrough() && at.in(f.GetCells()) {
+		if at.Position <= f.GetThrough() && at.In(f.GetCells()) {
 			return true
 		}
 	}

@@ -40,8 +40,8 @@ func (c *Catalog) numberBuild(t *Table, name string) uint64 {
 	return number
 }
 
-func buildOf(run *Run, names []string) string {
-	if _, number := run.build(); number != noBuild && number <= uint64(len(names)) {
+func buildName(number uint64, names []string) string {
+	if number != noBuild && number <= uint64(len(names)) {
 		return names[number-1]
 	}
 	return ""

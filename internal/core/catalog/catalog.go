@@ -19,19 +19,25 @@ import (
 // So shard time stands still in an outage, and lags a change's visibility by no more than this.
 const MaxClockLeadMs = 500
 
-// An Observer hears, during Apply, of changes that may make or end a chance to merge.
-// The slices hold the changed runs with up to one neighbour on each side, and are reused.
+// An Observer hears, during Apply, of changes that may make a chance to merge. The runs that it is shown are reused.
 type Observer interface {
-	// Freed reports runs that are new or no longer reserved.
-	Freed(t *Table, around []Run)
-	// Reserved reports runs that a new job holds.
-	Reserved(t *Table, s Span, around []Run)
-	// JobWaits reports a job that needs a new attempt.
+	// Ingested reports a run that has become the newest of its cell.
+	Ingested(t *Table, run *Run)
+	// Freed reports that the runs in s have changed or are no longer reserved. It is shown them with up to one
+	// neighbour on each side.
+	Freed(t *Table, s Span, around []Run)
+	// Reserved reports that a new job or merge holds the runs at some positions.
+	Reserved(t *Table, positions []uint64)
+	// JobWaits reports a job that needs an attempt.
 	JobWaits(j *Job)
 	// AttemptEnded reports that a job's lease has closed, for any reason.
 	AttemptEnded(j *Job, end AttemptEnd)
+	// RoundEnded reports a merge in parts that has no jobs left, and waits for its next step.
+	RoundEnded(m *Merge)
 	// TableChanged reports a change of policy, a pause, a resume or a drop.
 	TableChanged(t *Table)
+	// Forced reports an operator's request to merge some cells.
+	Forced(t *Table, cells *tampv1.Cells)
 }
 
 // Catalog is the state of one shard.
@@ -44,6 +50,8 @@ type Catalog struct {
 	clusterVersion uint64
 	credentials    *tampv1.CredentialList
 	timeMs         int64
+	// The clock by which runs age: shard time, and the time for which the shard was idle.
+	ageMs int64
 	// When files last became garbage.
 	lastRemovalMs int64
 	// The last number issued of each kind.
@@ -60,6 +68,7 @@ type Catalog struct {
 	leases   leaseSet
 	blocks   blockSet
 	waiting  map[uint64]*Job
+	merges   btree.Map[uint64, *Merge]
 	verdicts verdictMemory
 	builds   buildList
 	ledger   ledger
@@ -90,6 +99,7 @@ type Catalog struct {
 	observer       Observer
 	unheard        bool        // Nobody reads the outcomes of the entry being applied.
 	runs, newRuns  []Run       // Scratch.
+	files          []file      // Scratch.
 	buf            []byte      // Scratch.
 	leavingRuns    leavingRuns // Scratch.
 	spending       lease       // Scratch.
@@ -123,8 +133,13 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	}
 }
 
-// Observe sets the observer.
-func (c *Catalog) Observe(o Observer) { c.observer = o }
+// Observe sets the observer, or with nil removes it.
+func (c *Catalog) Observe(o Observer) {
+	c.observer = o
+	if o == nil {
+		c.observer = nobody{}
+	}
+}
 
 // ShardOf returns the shard that holds a table.
 func ShardOf(table string, shards uint32) uint32 {
@@ -136,6 +151,7 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.entries++
 	c.checkpointBefore(e.GetTimeMs())
 	c.timeMs = max(c.timeMs, e.GetTimeMs())
+	c.ageMs = max(c.ageMs, c.timeMs, e.GetAgeMs())
 	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()
@@ -176,6 +192,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.decline(cmd.GetOwner(), op.Decline)
 	case *wire.Command_Expire:
 		return c.expire(op.Expire)
+	case *wire.Command_MergeStep:
+		return c.mergeStep(op.MergeStep)
 	case *wire.Command_Narrow:
 		return c.narrow(op.Narrow)
 	case *wire.Command_Collected:
@@ -226,6 +244,9 @@ func (c *Catalog) Shard() uint32 { return c.shard }
 
 // TimeMs returns shard time: that of the last entry.
 func (c *Catalog) TimeMs() int64 { return c.timeMs }
+
+// AgeMs returns the time on the clock by which runs age, as of the last entry.
+func (c *Catalog) AgeMs() int64 { return c.ageMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
 func (c *Catalog) HasDeadline() bool {
@@ -291,8 +312,11 @@ func noTable(name string) *wire.Outcome {
 
 type nobody struct{}
 
-func (nobody) Freed(*Table, []Run)           {}
-func (nobody) Reserved(*Table, Span, []Run)  {}
+func (nobody) Ingested(*Table, *Run)         {}
+func (nobody) Freed(*Table, Span, []Run)     {}
+func (nobody) Reserved(*Table, []uint64)     {}
 func (nobody) JobWaits(*Job)                 {}
 func (nobody) AttemptEnded(*Job, AttemptEnd) {}
+func (nobody) RoundEnded(*Merge)             {}
 func (nobody) TableChanged(*Table)           {}
+func (nobody) Forced(*Table, *tampv1.Cells)  {}

@@ -57,24 +57,46 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 	}
 
 	c.reportEnd(j, AttemptEnd{Committed: true})
-	c.unreserve(j)
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)
 	}
-	output := j.spans[0].first()
-	c.discard(t, in, output, from)
-	c.buf = c.buf[:0]
-	for run := range eachRun(packed) {
-		if out.files > 0 {
-			c.buf = appendPlaced(c.buf, run, output, from, c.numberBuild(t, j.build))
-		}
+	var files []file
+	if out.files > 0 {
+		flags := flagIf(j.mayDropTombstones || in.tombstones == NoTombstones, purged)
+		files = c.newFiles(new(runOf(packed)), maker{from, c.numberBuild(t, j.build)}, flags)
 	}
-	c.replaceRuns(t, j.spans[0], in.size, c.buf)
-	for _, s := range j.spans[1:] {
-		c.replaceRuns(t, s, size{}, nil) // Counted with the first.
-	}
+	c.replaceInputs(j, in, files, from)
 	c.totals.CommittedJobs++
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
 	return nil
+}
+
+// replaceInputs ends a job by putting new files in the place of its inputs.
+func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []file, from origin) {
+	t, output := j.Table, j.output()
+	c.endJob(j)
+	c.discard(t, in, output, from)
+	if j.merge != nil {
+		c.commitPart(j, files)
+		return
+	}
+	// Only a job that an own planner submitted has several spans. Runs lie between them, so its output takes
+	// the numbers of the first alone.
+	facts := Facts{TombstoneMs: Never}
+	for run := range eachRun(j.inputs) {
+		of := run.Facts()
+		facts.takeRows(of)
+		if run.Position == output.Position {
+			facts.First = of.First
+		}
+		if run.Position <= j.spans[0].Last {
+			facts.Last = of.Last
+		}
+	}
+	c.buf = t.appendLive(c.buf[:0], output, facts, files)
+	c.observer.Freed(t, j.spans[0], c.replaceRuns(t, j.spans[0], c.buf))
+	for _, s := range j.spans[1:] {
+		c.observer.Freed(t, s, c.replaceRuns(t, s, nil))
+	}
 }

@@ -12,6 +12,7 @@ type contents struct {
 	// The optional fields that some file lacks.
 	lacking        fileFlags
 	minKey, maxKey string
+	tombstones     Tombstones
 }
 
 // allHave reports whether every file has an optional field.
@@ -25,14 +26,15 @@ func sumRuns(packed string) contents {
 	return sum
 }
 
-// count also appends each file's origin and name to names, unless that is nil.
-func (sum *contents) count(run *Run, names *[]byte) {
+// count also shows each file to visit, unless that is nil.
+func (sum *contents) count(run *Run, visit *leavingRuns) {
 	sum.runs++
 	sum.untimedRuns += run.untimed()
 	sum.bytes += run.Bytes
 	var f file
-	for r, _ := run.build(); r.more(); {
-		if r.file(&f); sum.files == 0 || f.minKey < sum.minKey {
+	for _, r := run.open(); r.more(); {
+		r.next(&f)
+		if sum.files == 0 || f.minKey < sum.minKey {
 			sum.minKey = f.minKey
 		}
 		sum.maxKey = max(sum.maxKey, f.maxKey)
@@ -41,8 +43,9 @@ func (sum *contents) count(run *Run, names *[]byte) {
 		sum.digest += f.digest
 		sum.columnDigest += f.columnDigest
 		sum.lacking |= ^f.flags
-		if names != nil {
-			*names = appendString(appendOrigin(*names, run.origin()), f.name)
+		sum.tombstones = max(sum.tombstones, f.tombstoneKind())
+		if visit != nil {
+			visit.see(&f)
 		}
 	}
 }

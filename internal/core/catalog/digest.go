@@ -81,7 +81,7 @@ func (c *Catalog) Digest() uint64 {
 		d.tables += t.digested
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
-	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.Incarnation()),
+	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
 		c.lastTable, c.lastJob, c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
 }
 

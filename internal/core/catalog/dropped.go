@@ -43,9 +43,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
-	for _, j := range jobsOf(t) {
-		c.cancel(j)
-	}
+	c.cancelIn(t, func(Span) bool { return true })
 	c.closeIngests(t)
 	t.runs.pages.Scan(func(p page) bool {
 		c.discard(t, c.leaving(p.data), Place{}, origin{})

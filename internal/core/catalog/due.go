@@ -142,13 +142,15 @@ func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
 			removal.Paths = append(removal.Paths, g.image.path(from, name))
 		}
 	}
-	for run := range g.image.runs.from(r.output) {
-		if run.Place == r.output && run.origin() == r.from {
-			for f := range run.files() {
+	if r.output.Position == 0 {
+		return removal // No job replaced these files.
+	}
+	if run, ok := g.image.runs.atOrBefore(r.output); ok {
+		for f := range run.files() {
+			if f.origin == r.from {
 				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.name), Bytes: f.bytes})
 			}
 		}
-		break
 	}
 	return removal
 }

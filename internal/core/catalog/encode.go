@@ -55,22 +55,26 @@ func (e *runEncoder) appendRuns(b []byte, field byte, packed string) []byte {
 
 // encode fills e.run, and reports whether it has any file.
 func (e *runEncoder) encode(run *Run) bool {
-	if from := run.origin(); from != e.from {
-		e.from, e.prefix = from, e.appendPrefix(e.prefix[:0], from)
-	}
+	_, files := run.open()
 	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
 	empty := len(b)
 	for f := range run.files() {
 		if e.keep == nil || e.keep(f.minKey, f.maxKey) {
 			e.file = e.appendFile(e.file[:0], f)
+			if f.build != files.usual.build && e.builds != nil {
+				e.file = appendString(append(e.file, tag(11, protowire.BytesType)), buildName(f.build, e.builds))
+			}
 			b = appendString(append(b, tag(3, protowire.BytesType)), e.file)
 		}
 	}
-	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildOf(run, e.builds))
+	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildName(files.usual.build, e.builds))
 	return len(b) > empty
 }
 
 func (e *runEncoder) appendFile(b []byte, f *file) []byte {
+	if f.origin != e.from {
+		e.from, e.prefix = f.origin, e.appendPrefix(e.prefix[:0], f.origin)
+	}
 	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.name)))
 	b = append(append(b, e.prefix...), f.name...)
 	b = appendNumberField(appendNumberField(b, 2, f.bytes), 3, f.rows)

@@ -34,6 +34,7 @@ type leavingRuns struct {
 	// The files that become garbage now, as a record has them. The others are in a backup.
 	names   []byte
 	garbage uint64
+	holds   []*wire.BackupHold
 }
 
 // leaving's result lasts until it is next called.
@@ -42,17 +43,18 @@ func (c *Catalog) leaving(packed string) *leavingRuns {
 }
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
-	*l = leavingRuns{packed: packed, names: l.names[:0]}
+	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds}
 	for run := range eachRun(packed) {
-		if inBackup(holds, run) {
-			l.count(run, nil)
-			continue
-		}
-		before := l.files
-		l.count(run, &l.names)
-		l.garbage += l.files - before
+		l.count(run, l)
 	}
 	return l
+}
+
+func (l *leavingRuns) see(f *file) {
+	if !inBackup(l.holds, f.origin) {
+		l.names = appendString(appendOrigin(l.names, f.origin), f.name)
+		l.garbage++
+	}
 }
 
 // discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.

@@ -35,7 +35,8 @@ func windowsOf(cells *tampv1.Cells) (minWindow, maxWindow int64) {
 	return minWindow, maxWindow
 }
 
-func (a Cell) in(cells *tampv1.Cells) bool {
+// In reports whether the cell is among some cells.
+func (a Cell) In(cells *tampv1.Cells) bool {
 	minWindow, maxWindow := windowsOf(cells)
 	return (cells.Partition == nil || a.Partition == cells.GetPartition()) && minWindow <= a.Window && a.Window <= maxWindow
 }
@@ -84,10 +85,10 @@ func (im *Image) packedIn(cells *tampv1.Cells, yield func(string) bool) {
 func (p *page) firstOutside(cells *tampv1.Cells) string {
 	for rest := p.data; rest != ""; rest = rest[len(firstRecord(rest).s):] {
 		cell := firstCell(rest)
-		if !cell.in(cells) {
+		if !cell.In(cells) {
 			return rest
 		}
-		if cell.Partition == p.last.Partition && p.last.in(cells) {
+		if cell.Partition == p.last.Partition && p.last.In(cells) {
 			break // So are all between.
 		}
 	}

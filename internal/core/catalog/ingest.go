@@ -68,22 +68,34 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 // addRuns makes each packed run in turn the newest of its cell.
 func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 	before := t.size.bytes
-	var s Span
-	c.buf = c.buf[:0]
-	for run := range eachRun(packed) {
-		if len(c.buf) > 0 && run.Cell != s.Cell {
-			c.replaceRuns(t, s, size{}, c.buf)
-			c.buf = c.buf[:0]
-		}
-		t.lastPosition++
-		if len(c.buf) == 0 {
-			s = Span{Cell: run.Cell, First: t.lastPosition}
-		}
-		s.Last = t.lastPosition
-		c.buf = appendPlaced(c.buf, run, s.last(), from, noBuild)
-	}
-	if len(c.buf) > 0 {
-		c.replaceRuns(t, s, size{}, c.buf)
+	for packed != "" {
+		packed = c.addToCell(t, packed, from)
 	}
 	c.totals.IngestedBytes += t.size.bytes - before
+}
+
+// addToCell adds the first of some packed runs, and those after it that are of the same cell. It returns the rest.
+func (c *Catalog) addToCell(t *Table, packed string, from origin) (rest string) {
+	c.raiseVersion(t)
+	s := Place{firstCell(packed), t.lastPosition + 1}.Span()
+	facts := Facts{Written: t.version, ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported}
+	c.runs = t.runs.around(s, 1, c.runs)
+	if len(c.runs) > 0 {
+		facts.First = c.runs[0].Facts().Last + 1
+	}
+	c.buf, rest = c.buf[:0], packed
+	for run := range eachRun(packed) {
+		if run.Cell != s.Cell {
+			break
+		}
+		t.lastPosition++
+		s.Last, facts.Last, rest = t.lastPosition, facts.First, rest[len(run.record):]
+		c.buf = t.appendLive(c.buf, s.last(), facts, c.newFiles(run, maker{origin: from}, 0))
+		facts.First++
+	}
+	added := c.replaceAmong(t, s, c.runs, c.buf)[len(c.runs):]
+	for i := range added {
+		c.observer.Ingested(t, &added[i])
+	}
+	return rest
 }

@@ -79,14 +79,28 @@ func (c *Catalog) checkTable(t *Table) error {
 	if int64(len(jobs)) != t.jobs {
 		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.jobs)
 	}
+	if err := t.checkRuns(); err != nil {
+		return err
+	}
 	held := 0
+	for _, m := range t.merges {
+		held += len(m.Runs())
+		if err := m.check(); err != nil {
+			return fmt.Errorf("merge %d: %w", m.ID(), err)
+		}
+	}
 	for _, j := range jobs {
 		var live strings.Builder
 		for _, s := range j.spans {
 			for _, run := range t.runs.around(s, 0, nil) {
-				live.WriteString(run.record)
-				held++
+				if j.merge == nil {
+					live.WriteString(run.record)
+					held++
+				}
 			}
+		}
+		if j.merge != nil {
+			live.WriteString(filesOfPart(j.part, j.merge.drafts()))
 		}
 		if live.String() != j.inputs || !slices.IsSorted(j.Positions()) {
 			return fmt.Errorf("job %d has inputs that are not the live runs it reserves", j.ID)
@@ -102,6 +116,45 @@ func (c *Catalog) checkTable(t *Table) error {
 	}
 	if held != 0 {
 		return fmt.Errorf("its jobs hold %d runs more than are reserved", held)
+	}
+	return nil
+}
+
+// checkRuns verifies that each run's files are key-disjoint and match its facts, and that a cell's numbers rise.
+func (t *tableState) checkRuns() error {
+	var previous Run
+	for run := range t.Runs {
+		facts, sum := run.Facts(), sumRuns(run.record)
+		if facts.Rows != sum.rows || facts.Files != sum.files || (t.NewestWins() && facts.Tombstones != sum.tombstones) {
+			return fmt.Errorf("the run at %v has the facts %+v, and holds %+v", run.Place, facts, sum)
+		}
+		if previous.record != "" && previous.Cell == run.Cell && previous.Facts().Last >= facts.First {
+			return fmt.Errorf("the run at %v starts at number %d, which an older run has", run.Place, facts.First)
+		}
+		files := run.appendFiles(nil)
+		for i := 1; i < len(files); i++ {
+			if files[i-1].maxKey >= files[i].minKey {
+				return fmt.Errorf("the run at %v has files that overlap or are out of order", run.Place)
+			}
+		}
+		previous = *run
+	}
+	return nil
+}
+
+// check verifies that no file is in two of the merge's jobs.
+func (m *Merge) check() error {
+	taken := map[string]bool{}
+	for _, j := range m.jobs {
+		for run := range eachRun(j.inputs) {
+			for f := range run.files() {
+				path := m.Table.path(f.origin, f.name)
+				if taken[path] {
+					return fmt.Errorf("%s is in two of its jobs", path)
+				}
+				taken[path] = true
+			}
+		}
 	}
 	return nil
 }

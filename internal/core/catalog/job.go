@@ -9,14 +9,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Enough to find two workers that agree among a few that do not.
-const maxBlames = 8
-
-// Each result that is too large for one commit makes the job's target size this many bits larger. Only after
-// the last widening does it count as a failure, since the merger then seems to ignore the target.
-const widenBits, maxWidenings = 3, 7
-
-// A Job is reserved runs of one cell. It lasts from its first grant until an attempt commits, or
+// A Job is reserved runs of one cell, or a part of a merge. It lasts from when it is planned until an attempt commits, or
 // until it is cancelled. Between attempts it waits, and keeps its inputs.
 type Job struct {
 	ID    uint64
@@ -34,10 +27,33 @@ type Job struct {
 	bytes             uint64
 	listed            int // Its index in its table's jobList.
 	positions         []uint64
+	ended             bool
+	// Set for a part of a merge. Its inputs may then be only some files of their runs, and the merge holds the runs.
+	merge *Merge
+	part  *wire.Part
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.
 func (j *Job) Positions() []uint64 { return j.positions }
+
+// Merge returns the merge that the job is a part of, or nil.
+func (j *Job) Merge() *Merge { return j.merge }
+
+// HasCutKeys reports whether the job needs a worker that honours cuts.
+func (j *Job) HasCutKeys() bool { return len(j.part.GetCutKeys()) > 0 }
+
+// Indivisible reports whether the job cannot be split: it is one run or, in a merge, one file.
+func (j *Job) Indivisible() bool {
+	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).files == 1)
+}
+
+// output returns the place of the run that the job's outputs become, or join.
+func (j *Job) output() Place {
+	if j.merge != nil && j.part.GetPosition() == 0 {
+		return j.merge.Span().first()
+	}
+	return j.spans[0].first()
+}
 
 // Bytes returns the size of the job's inputs.
 func (j *Job) Bytes() uint64 { return j.bytes }
@@ -97,10 +113,15 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return NoJob()
 	}
 	var j *Job
-	if g.GetJob() == 0 && !t.spec.GetPolicy().GetOwnPlanner() {
-		j = c.reserve(t, c.lastJob+1, Cell{g.GetPartition(), g.GetWindow()}, g.GetPositions())
-	} else if j = c.waiting[g.GetJob()]; j != nil {
-		delete(c.waiting, j.ID)
+	switch cell := (Cell{g.GetPartition(), g.GetWindow()}); {
+	case g.GetJob() != 0:
+		j = c.waiting[g.GetJob()]
+		delete(c.waiting, g.GetJob())
+	case t.spec.GetPolicy().GetOwnPlanner():
+	case g.GetRound() != nil:
+		j = c.grantFirstPart(t, cell, g)
+	default:
+		j = c.reserve(t, c.lastJob+1, cell, g.GetPositions())
 	}
 	if j == nil {
 		return NoJob()
@@ -133,35 +154,49 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 		parts[len(parts)-1].end = i + 1
 		matched++
 	}
-	newestWins := t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+	newestWins := t.NewestWins()
 	if matched < len(positions) || (newestWins && len(parts) > 1) {
 		return nil
 	}
 
-	j := &Job{ID: id, Table: t, positions: positions, listed: len(t.jobList), mayDropTombstones: newestWins && parts[0].first == 0}
-	t.jobList = append(t.jobList, j)
-	for _, position := range positions {
-		t.reserved.Set(position, true)
-	}
+	j := &Job{ID: id, Table: t, positions: positions, mayDropTombstones: newestWins && parts[0].first == 0}
+	c.hold(t, positions)
 	for _, p := range parts {
 		j.inputs += pack(runs[p.first:p.end])
 		for i := p.first; i < p.end; i++ {
 			j.bytes += runs[i].Bytes
 		}
-		s := SpanOf(runs[p.first:p.end])
-		j.spans = append(j.spans, s)
-		c.observer.Reserved(t, s, runs[max(0, p.first-1):min(len(runs), p.end+1)])
+		j.spans = append(j.spans, SpanOf(runs[p.first:p.end]))
 	}
-	c.lastJob = max(c.lastJob, id)
-	c.countJob(j, 1)
+	c.addJob(j)
 	return j
 }
 
-// unreserve ends a job that has no open lease.
-func (c *Catalog) unreserve(j *Job) {
+// hold reserves runs.
+func (c *Catalog) hold(t *Table, positions []uint64) {
+	for _, position := range positions {
+		t.reserved.Set(position, true)
+	}
+	c.observer.Reserved(t, positions)
+}
+
+func (c *Catalog) addJob(j *Job) {
+	j.listed = len(j.Table.jobList)
+	j.Table.jobList = append(j.Table.jobList, j)
+	c.lastJob = max(c.lastJob, j.ID)
+	c.countJob(j, 1)
+}
+
+// endJob forgets a job, and frees its runs unless a merge holds them.
+func (c *Catalog) endJob(j *Job) {
 	t := j.Table
-	for _, position := range j.positions {
-		t.reserved.Set(position, false)
+	j.ended = true
+	if j.merge != nil {
+		j.merge.jobs = slices.DeleteFunc(j.merge.jobs, func(other *Job) bool { return other == j })
+	} else {
+		for _, position := range j.positions {
+			t.reserved.Set(position, false)
+		}
 	}
 	last := len(t.jobList) - 1
 	t.jobList[j.listed], t.jobList[last].listed = t.jobList[last], j.listed
@@ -178,6 +213,7 @@ func (c *Catalog) countJob(j *Job, n int64) {
 		c.countTroubled(j, n)
 	}
 	if j.Trouble.GetQuarantined() {
+		j.Table.quarantinedRuns.Set(j.positions[0], n > 0)
 		j.Table.quarantined += n
 		c.gauges.quarantined += n
 	}
@@ -189,91 +225,51 @@ func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
 	c.countJob(j, 1)
 }
 
-// cancel ends a job in any state, and offers its inputs afresh.
-func (c *Catalog) cancel(j *Job) {
+// closeAttempt makes a job's open attempt late, if it has one.
+func (c *Catalog) closeAttempt(j *Job) {
 	if j.lease != nil {
 		c.closeLease(j.lease, lateVerdict)
 		c.reportEnd(j, AttemptEnd{})
 	}
-	c.unreserve(j)
-	for _, s := range j.spans {
-		c.runs = j.Table.runs.around(s, 1, c.runs)
-		c.observer.Freed(j.Table, c.runs)
+}
+
+// cancel ends a job in any state, and offers its inputs afresh. For a part, it gives up the whole merge.
+func (c *Catalog) cancel(j *Job) {
+	switch {
+	case j.ended:
+	case j.merge != nil:
+		c.giveUp(j.merge)
+	default:
+		c.closeAttempt(j)
+		c.endJob(j)
+		for _, s := range j.spans {
+			c.reportFreed(j.Table, s)
+		}
 	}
+}
+
+// cancelIn ends the table's jobs and merges that hold a span which matches.
+func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
+	for _, m := range slices.Clone(t.merges) {
+		if match(m.Span()) {
+			c.giveUp(m)
+		}
+	}
+	for _, j := range jobsOf(t) {
+		if slices.ContainsFunc(j.spans, match) {
+			c.cancel(j)
+		}
+	}
+}
+
+func (c *Catalog) reportFreed(t *Table, s Span) {
+	c.runs = t.runs.around(s, 1, c.runs)
+	c.observer.Freed(t, s, c.runs)
 }
 
 func (c *Catalog) wait(j *Job) {
 	c.waiting[j.ID] = j
 	c.observer.JobWaits(j)
-}
-
-// endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
-func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest) {
-	trouble := clone(j.Trouble)
-	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
-	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), counter)
-	switch cause := why.GetCause(); {
-	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
-		trouble.Outages = 0
-	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE && trouble.Oversized < maxWidenings:
-		trouble.Oversized++
-		trouble.Outages, trouble.Reason = 0, why.GetReason()
-	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT:
-		trouble.Outages++
-		trouble.Reason = why.GetReason()
-	default:
-		trouble.Failures++
-		trouble.Strikes++
-		trouble.Outages, trouble.Reason = 0, why.GetReason()
-		if position := j.positionOf(why.GetBadPath()); position != 0 {
-			blames := append(trouble.GetBlames(), &wire.Blame{Position: position, Path: why.GetBadPath(), Worker: j.worker})
-			trouble.Blames = blames[max(0, len(blames)-maxBlames):]
-		}
-	}
-	trouble.Cause = why.GetCause()
-	c.setTrouble(j, trouble)
-	c.reportEnd(j, AttemptEnd{Cause: why.GetCause()})
-	c.wait(j)
-}
-
-// positionOf returns the position of the input that holds a path, or 0.
-func (j *Job) positionOf(path string) uint64 {
-	for run := range eachRun(j.inputs) {
-		if j.Table.holds(run, path) {
-			return run.Position
-		}
-	}
-	return 0
-}
-
-// narrow replaces a waiting job by its two halves, or by one quarantined run.
-func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
-	j := c.waiting[req.GetJob()]
-	if j == nil {
-		return NoJob()
-	}
-	positions := j.Positions()
-	parts := [][]uint64{positions[:len(positions)/2], positions[len(positions)/2:]}
-	if bad := req.GetQuarantine(); slices.Contains(positions, bad) {
-		parts = [][]uint64{{bad}}
-	} else if bad != 0 || len(positions) == 1 {
-		return NoJob()
-	}
-	c.cancel(j)
-	for _, part := range parts {
-		trouble := clone(j.Trouble)
-		// The attempts so far were at another job, so they stay late whatever becomes of this one.
-		trouble.Counters, trouble.Strikes = nil, 0
-		trouble.Narrowed, trouble.Quarantined = true, len(parts) == 1
-		trouble.Blames = slices.DeleteFunc(trouble.GetBlames(), func(b *wire.Blame) bool {
-			return !slices.Contains(part, b.GetPosition())
-		})
-		narrowed := c.reserve(j.Table, c.lastJob+1, j.spans[0].Cell, part)
-		narrowed.worker, narrowed.build = j.worker, j.build
-		c.setTrouble(narrowed, trouble)
-		c.wait(narrowed)
-	}
-	return &wire.Outcome{}
 }
 
 // jobsOf returns a table's jobs by rising id.
@@ -285,7 +281,7 @@ func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID
 func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
 		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
-		Job:    &tampv1.Job{Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones},
+		Job:    &tampv1.Job{Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: j.merge.ID()},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
 	if j.lease != nil {

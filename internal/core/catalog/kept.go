@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sort"
@@ -31,7 +30,7 @@ func (k keptRuns) files(yield func(origin, string) bool) {
 	_, _, packed := k.parse()
 	for run := range eachRun(packed) {
 		for f := range run.files() {
-			if !yield(run.origin(), f.name) {
+			if !yield(f.origin, f.name) {
 				return
 			}
 		}
@@ -87,40 +86,33 @@ func committedBefore(h *wire.BackupHold, counter uint64) bool {
 	return !open
 }
 
-// inBackup reports whether one of the holds names a live run. The newest names all that the others do.
-func inBackup(holds []*wire.BackupHold, run *Run) bool {
-	return len(holds) > 0 && committedBefore(holds[len(holds)-1], run.origin().counter)
+// inBackup reports whether one of the holds names a live file. The newest names all that the others do.
+func inBackup(holds []*wire.BackupHold, from origin) bool {
+	return len(holds) > 0 && committedBefore(holds[len(holds)-1], from.counter)
 }
 
-// keepForBackups keeps the runs that a backup names, of those leaving a table.
+// keepForBackups keeps the files that a backup names, of those leaving a table.
 func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) {
 	holds := c.backups.inForce()
 	k, record := keptRuns{last: holds[len(holds)-1].Number}, c.buf[:0]
 	for run := range eachRun(packed) {
-		if !inBackup(holds, run) {
-			continue
+		for f := range run.files() {
+			if !inBackup(holds, f.origin) {
+				continue
+			}
+			oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], f.origin) })
+			if first := holds[oldest].Number; first != k.first {
+				c.addKept(t, k, record)
+				k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
+			}
+			// Each is kept as a run of its own, with only its origin, name and size.
+			slim := file{name: f.name, bytes: f.bytes, optional: optional{maker: maker{origin: f.origin}}}
+			record = appendPartial(record, Place{}, []file{slim})
+			c.gauges.kept++
 		}
-		oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], run) })
-		if first := holds[oldest].Number; first != k.first {
-			c.addKept(t, k, record)
-			k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
-		}
-		record = appendSlimRun(record, run, &c.gauges.kept)
 	}
 	c.addKept(t, k, record)
 	c.buf = record
-}
-
-// appendSlimRun packs a run again with only its origin and its files' names and sizes, and counts the files.
-func appendSlimRun(b []byte, run *Run, files *int64) []byte {
-	start := len(b)
-	b = append(appendOrigin(binary.AppendUvarint(appendPlace(b, Place{}), run.Bytes), run.origin()), noBuild)
-	for f := range run.files() {
-		b = binary.AppendUvarint(appendString(b, f.name), f.bytes)
-		b = append(b, 0, 0, 0, 0, 0) // No rows, keys, digest or blob.
-		*files++
-	}
-	return frame(b, start)
 }
 
 func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {

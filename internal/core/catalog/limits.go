@@ -19,6 +19,8 @@ const (
 	MaxShards = 1 << shardBits
 	// MaxCommandBytes is the largest request that changes anything.
 	MaxCommandBytes = 2 << 20
+	// MaxJobPackedBytes is the most metadata in an ordinary job.
+	MaxJobPackedBytes = 1 << 20
 
 	shardBits         = 6
 	maxTables         = 1_000_000 // In a shard.
@@ -37,7 +39,6 @@ const (
 	maxShardFormats   = 256
 	maxFanIn          = 100
 	maxWeight         = 1000
-	maxJobPackedBytes = 1 << 20
 	maxDeclinedPolls  = 100_000
 	// Small enough that no sum over a job overflows.
 	maxFileCount  = 1 << 44
@@ -225,7 +226,7 @@ func checkPolicy(p *tampv1.Policy) error {
 		return errors.New("the fan-in is 1, and a merge needs at least 2 runs")
 	}
 	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the weight", p.GetWeight(), maxWeight),
-		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs))
+		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs), atMost("the purge period in ms", p.GetPurgeMs(), maxDurationMs))
 }
 
 // CheckSettings reports why settings are not valid. Zero fields are.

@@ -53,7 +53,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func
 		return
 	}
 	for _, s := range joinSpans(u.changes) {
-		if !s.in(cells) {
+		if !s.In(cells) {
 			continue
 		}
 		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {

@@ -38,13 +38,14 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.credentials, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
-	c.backups.Backups = clone(h.GetBackups())
+	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}
 	r.repeat(h.GetTables(), c.loadTable)
+	r.fail(c.loadMerges(h.GetMerges()))
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
 	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
@@ -92,9 +93,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
-		packed := r.runs(string(data))
-		t.runs.pages.Load(newPage(packed, len(packed)))
-		t.runs.sum += sumRecords(packed)
+		p := r.upgradePage(c, t, string(data))
+		t.runs.pages.Load(p)
+		t.runs.sum += sumRecords(p.data)
 	}
 	if err := t.checkOrder(); err != nil {
 		return err
@@ -130,7 +131,15 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 	saved := &wire.SavedJob{}
 	r.message(saved)
 	var j *Job
-	if t := c.tables[saved.GetTable()]; t != nil && c.waiting[saved.GetId()] == nil {
+	m, _ := c.merges.Get(saved.GetMerge())
+	switch t := c.tables[saved.GetTable()]; {
+	case t == nil || c.waiting[saved.GetId()] != nil:
+	case m != nil:
+		if r.merge != m {
+			r.merge, r.drafts = m, m.drafts()
+		}
+		j = c.addPart(m, saved.GetId(), saved.GetPart(), r.drafts)
+	default:
 		j = c.reserve(t, saved.GetId(), Cell{saved.GetPartition(), saved.GetWindow()}, saved.GetPositions())
 	}
 	if j == nil {
@@ -188,6 +197,9 @@ type snapshotReader struct {
 	err error
 	// The snapshot is of level 0, so its records go through upgrade.go.
 	levelZero bool
+	// The runs of the last merge whose part was loaded.
+	merge  *Merge
+	drafts []draft
 }
 
 func (r *snapshotReader) fail(err error) {

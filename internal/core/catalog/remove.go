@@ -51,11 +51,7 @@ func (t *tableState) expired(window int64) string {
 
 // dropCells empties whole cells, so no row that they hid can show again.
 func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
-	for _, j := range jobsOf(t) {
-		if j.spans[0].in(cells) {
-			c.cancel(j)
-		}
-	}
+	c.cancelIn(t, func(s Span) bool { return s.In(cells) })
 	d := drop{Catalog: c, table: t}
 	everyWindow := cells.MinWindow == nil && cells.MaxWindow == nil
 	t.Image().runsIn(cells, func(run *Run) bool {
@@ -79,16 +75,13 @@ type drop struct {
 	packed []byte
 	first  Place
 	span   Span // Of the last cell's runs in packed.
-	pairs  int64
-	// Whether the last run was mergeable. It outlasts a step, as span.Cell does.
-	mergeable bool
+	// It outlasts a step, since a cell may.
+	counter pairCounter
 }
 
 func (d *drop) add(run *Run) {
-	mergeable, sameCell := d.table.Mergeable(run), run.Cell == d.span.Cell
-	if sameCell && mergeable && d.mergeable {
-		d.pairs++
-	}
+	sameCell := run.Cell == d.span.Cell
+	d.counter.see(&d.table.tableState, run, new(run.Facts()))
 	if len(d.packed) == 0 {
 		d.raiseVersion(d.table)
 		d.first, d.span = run.Place, run.Span()
@@ -96,7 +89,7 @@ func (d *drop) add(run *Run) {
 		d.recordSpan()
 		d.span = run.Span()
 	}
-	d.span.Last, d.mergeable, d.packed = run.Position, mergeable, append(d.packed, run.record...)
+	d.span.Last, d.packed = run.Position, append(d.packed, run.record...)
 }
 
 func (d *drop) recordSpan() {
@@ -116,8 +109,8 @@ func (d *drop) flush() {
 	// Only the two ends matter to replace. They are read again because the last step changed their pages.
 	ends := append(t.runs.around(d.first.Span(), 0, nil), t.runs.around(d.span.last().Span(), 0, nil)...)
 	t.runs.replace(d.first.Span(), ends, "")
-	d.setSize(t, t.size.minus(runs.size), t.pairs-d.pairs)
-	d.packed, d.pairs = d.packed[:0], 0
+	d.setSize(t, t.size.minus(runs.size), t.pairs-d.counter.pairs)
+	d.packed, d.counter.pairs = d.packed[:0], 0
 }
 
 func (s size) minus(less size) size {
@@ -137,37 +130,27 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
 	files := Unpack(run.record, t.root, t.table)[0].GetFiles()
+	kept := run.appendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
-	if hazards := t.hazardsOfRemoving(&run, files[i]); len(hazards) > 0 && !req.GetForce() {
+	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].origin); len(hazards) > 0 && !req.GetForce() {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
 	if req.GetDryRun() {
 		return &wire.Outcome{Table: t.Info()}
 	}
-	for _, j := range jobsOf(t) {
-		if slices.Contains(j.Positions(), run.Position) {
-			c.cancel(j)
-		}
-	}
-	from := run.origin()
-	prefixLen := len(t.path(from, ""))
-	c.discard(t, c.leaving(string(appendRun(nil, run.Place, from, files[i:i+1], prefixLen))), Place{}, origin{})
-	var rest []byte
-	if files = slices.Delete(files, i, i+1); len(files) > 0 {
-		_, build := run.build()
-		for shorter := range eachRun(string(appendRun(nil, run.Place, from, files, prefixLen))) {
-			rest = appendPlaced(nil, shorter, run.Place, from, build)
-		}
-	}
-	c.replaceRuns(t, run.Span(), sumRuns(run.record).size, rest)
-	// The run may have held the only hint of those beside it.
-	c.observer.Freed(t, t.runs.around(run.Span(), 2, nil))
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	c.discard(t, c.leaving(string(appendPartial(nil, run.Place, kept[i:i+1]))), Place{}, origin{})
+	c.raiseVersion(t)
+	facts := run.Facts()
+	facts.Written = t.version
+	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), rest))
 	return nil
 }
 
 // hazardsOfRemoving names what a file's removal may cost beyond its own rows.
-func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File) (hazards []string) {
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from origin) (hazards []string) {
 	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
 		for older := range t.runs.from(Place{Cell: run.Cell}) {
@@ -184,17 +167,17 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File) (hazards []stri
 			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
 		}
 	}
-	if inputs := t.inputsOf(run); len(inputs) > 0 {
+	if inputs := t.inputsOf(from); len(inputs) > 0 {
 		hazards = append(hazards, fmt.Sprintf("%d files that it was merged from would then be deleted, and may be the last copy of its rows (they start with %q)",
 			len(inputs), inputs[:min(len(inputs), namedPaths)]))
 	}
 	return hazards
 }
 
-// inputsOf returns the files that a run replaced and that stay for as long as it is missing.
-func (t *tableState) inputsOf(run *Run) (paths []string) {
+// inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
+func (t *tableState) inputsOf(token origin) (paths []string) {
 	add := func(output Place, from origin, files iter.Seq2[origin, string]) {
-		if output == run.Place && from == run.origin() {
+		if output.Position != 0 && from == token {
 			for from, name := range files {
 				paths = append(paths, t.path(from, name))
 			}
@@ -211,8 +194,8 @@ func (t *tableState) inputsOf(run *Run) (paths []string) {
 	return paths
 }
 
-// commitReplacement puts an ingest's run in the place of a quarantined one. It is judged as a merge of
-// that run which drops nothing, so a writer can mend a table this way but not take rows from it.
+// commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
+// those which drops nothing, so a writer can mend a table this way but not take rows from it.
 func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wire.Outcome {
 	t, out := l.table, sumRuns(req.GetRuns())
 	if out.runs != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
@@ -224,17 +207,23 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 	}
 	j := t.jobList[i]
 	in := c.leaving(j.inputs)
+	// Where one file of a run is quarantined, the whole run may be given too.
+	whole := t.runs.around(j.spans[0], 0, nil)[0]
+	replacesWhole := j.merge != nil && out.rows != in.rows && out.rows == whole.Facts().Rows
+	if replacesWhole {
+		in = c.leaving(whole.record)
+	}
 	if fault := checkConservation(j, &in.contents, &out, nil); fault != nil {
 		return c.refuseForGood(l, req, fault)
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	c.cancel(j)
-	at := j.spans[0].first()
-	c.discard(t, in, at, from)
-	for run := range eachRun(req.GetRuns()) {
-		c.replaceRuns(t, j.spans[0], in.size, appendPlaced(nil, run, at, from, noBuild))
+	c.closeAttempt(j)
+	if replacesWhole {
+		j.inputs = whole.record
 	}
+	files := c.newFiles(new(runOf(req.GetRuns())), maker{origin: from}, flagIf(in.tombstones == NoTombstones, purged))
+	c.replaceInputs(j, in, files, from)
 	return nil
 }

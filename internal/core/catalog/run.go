@@ -58,7 +58,7 @@ func (a *Place) before(b *Place) bool {
 	return a.Window < b.Window || (a.Window == b.Window && a.Position < b.Position)
 }
 
-// An origin is the token under which a run's files were written.
+// An origin is the token under which a file was written.
 type origin struct {
 	incarnation uint32
 	counter     uint64
@@ -66,10 +66,10 @@ type origin struct {
 
 // A Run is a view of one packed record:
 //
-//	length, partition, window, position, bytes, incarnation (4 bytes), counter, build, files
-//	file: name, bytes, rows, min key, max key, flags, the optional fields that the flags name, blob
+//	length, partition, window, position, bytes, incarnation (4 bytes), counter, build, facts, files
 //
-// Numbers are varints, and strings follow their lengths. A path is made from the origin and the name.
+// Numbers are varints, and strings follow their lengths. See facts.go and file.go for the last two parts. The
+// runs of a result have no facts yet, and are packed just as format version 1 packed every run.
 type Run struct {
 	Place
 	Bytes  uint64
@@ -78,56 +78,11 @@ type Run struct {
 	filing int    // Where the record's incarnation starts.
 }
 
-// A file is a view of one file of a run.
-type file struct {
-	name           string
-	bytes, rows    uint64
-	minKey, maxKey string
-	flags          fileFlags
-	digest         uint64
-	checksum       uint32
-	columnDigest   uint64
-	tombstones     uint64
-	blob           string
-}
+// PackedBytes returns the size of the run's metadata.
+func (run *Run) PackedBytes() int { return len(run.record) }
 
-// fileFlags say which optional fields a packed file has. The values are stored. Format version 1 had
-// the digest's length here, 0 or 8, so its files read as they are.
-type fileFlags uint64
-
-const (
-	hasChecksum     fileFlags = 1
-	hasColumnDigest fileFlags = 2
-	hasTombstones   fileFlags = 4
-	hasDigest       fileFlags = 8
-)
-
-func (f *file) has(flag fileFlags) bool { return f.flags&flag != 0 }
-
-// appendOptional packs a file's flags and the fields that they name.
-func appendOptional(b []byte, f *tampv1.File) []byte {
-	at := len(b)
-	b = append(b, 0)
-	if f.Digest != nil {
-		b[at] |= byte(hasDigest)
-		b = binary.LittleEndian.AppendUint64(b, f.GetDigest())
-	}
-	if f.Checksum != nil {
-		b[at] |= byte(hasChecksum)
-		b = binary.LittleEndian.AppendUint32(b, f.GetChecksum())
-	}
-	if f.ColumnDigest != nil {
-		b[at] |= byte(hasColumnDigest)
-		b = binary.LittleEndian.AppendUint64(b, f.GetColumnDigest())
-	}
-	if f.Tombstones != nil {
-		b[at] |= byte(hasTombstones)
-		b = binary.AppendUvarint(b, f.GetTombstones())
-	}
-	return b
-}
-
-// appendRun packs a run whose paths all start with prefixLen bytes of prefix.
+// appendRun packs a result's run, whose paths all start with prefixLen bytes of prefix. Fingerprints of these
+// bytes are stored, so a file that has none of the newer fields must always pack the same.
 func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen int) []byte {
 	var bytes uint64
 	for _, f := range files {
@@ -143,18 +98,10 @@ func appendRun(b []byte, at Place, from origin, files []*tampv1.File, prefixLen 
 		b = binary.AppendUvarint(b, f.GetRows())
 		b = appendString(b, f.GetMinKey())
 		b = appendString(b, f.GetMaxKey())
-		b = appendOptional(b, f)
+		b = appendOptional(b, optionalOf(f))
 		b = appendString(b, f.GetBlob())
 	}
 	return frame(b, start)
-}
-
-// appendPlaced packs a run again, with a place, an origin and the number of the build that wrote it.
-func appendPlaced(b []byte, run *Run, at Place, from origin, build uint64) []byte {
-	start := len(b)
-	b = appendOrigin(binary.AppendUvarint(appendPlace(b, at), run.Bytes), from)
-	r, _ := run.build()
-	return frame(append(binary.AppendUvarint(b, build), r.rest()...), start)
 }
 
 func appendCell(b []byte, cell Cell) []byte {
@@ -174,29 +121,6 @@ func (r *reader) place() Place {
 }
 
 func (r *reader) origin() origin { return origin{r.fixed32(), r.uvarint()} }
-
-func (r *reader) file(f *file) {
-	f.name = r.take(r.uvarint())
-	f.bytes = r.uvarint()
-	f.rows = r.uvarint()
-	f.minKey = r.take(r.uvarint())
-	f.maxKey = r.take(r.uvarint())
-	f.flags = fileFlags(r.uvarint())
-	f.digest, f.checksum, f.columnDigest, f.tombstones = 0, 0, 0, 0
-	if f.has(hasDigest) {
-		f.digest = r.fixed64()
-	}
-	if f.has(hasChecksum) {
-		f.checksum = r.fixed32()
-	}
-	if f.has(hasColumnDigest) {
-		f.columnDigest = r.fixed64()
-	}
-	if f.has(hasTombstones) {
-		f.tombstones = r.uvarint()
-	}
-	f.blob = r.take(r.uvarint())
-}
 
 // eachRun yields the runs packed in s. The Run is reused.
 func eachRun(s string) func(yield func(*Run) bool) {
@@ -227,30 +151,43 @@ func (run *Run) readFromPosition(r reader, onward string) {
 	run.record, run.onward, run.filing = r.s, onward, r.at
 }
 
-func (run *Run) origin() origin {
+// open returns the record's packed facts, and a reader of its files.
+func (run *Run) open() (facts string, files fileReader) {
 	r := reader{run.record, run.filing}
-	return r.origin()
-}
-
-// build returns a reader at the run's first file, and the number of the build that wrote the run.
-func (run *Run) build() (reader, uint64) {
-	r := reader{run.record, run.filing}
-	r.origin()
-	build := r.uvarint()
-	return r, build
+	maker := maker{r.origin(), r.uvarint()}
+	// No file has an empty name, so a zero here marks facts.
+	if r.more() && r.s[r.at] == 0 {
+		r.at++
+		facts = r.string()
+	}
+	return facts, fileReader{r, maker}
 }
 
 // files yields the run's files in key order. The file is reused.
 func (run *Run) files() func(yield func(*file) bool) {
 	return func(yield func(*file) bool) {
 		var f file
-		r, _ := run.build()
-		for r.more() {
-			if r.file(&f); !yield(&f) {
+		for _, r := run.open(); r.more(); {
+			r.next(&f)
+			if !yield(&f) {
 				return
 			}
 		}
 	}
+}
+
+// appendFiles unpacks the run's files.
+func (run *Run) appendFiles(files []file) []file {
+	for f := range run.files() {
+		files = append(files, *f)
+	}
+	return files
+}
+
+// runOf returns a view of the first of some packed runs.
+func runOf(packed string) (run Run) {
+	run.cut(packed)
+	return run
 }
 
 // pack returns adjacent runs as one string. It copies them only if they lie in several pages.

@@ -249,3 +249,16 @@ func appendPages(pages []page, data string) []page {
 	}
 	return pages
 }
+
+// atOrBefore returns the newest run of a place's cell that is not after the place. A file that was committed
+// there and is still live is in that run, since a run moves only whole, into the one before it.
+func (l *runList) atOrBefore(at Place) (found Run, ok bool) {
+	shared := runList{pages: l.pages} // With a hint of its own, it may read an Image.
+	runs := shared.around(at.Span(), 1, nil)
+	for _, run := range runs {
+		if run.Position <= at.Position {
+			found, ok = run, true
+		}
+	}
+	return found, ok
+}

@@ -135,10 +135,8 @@ func (im *Image) sketchCell(cell cellSize, shown map[uint64]*tampv1.RunSketch) *
 		if run.Cell != cell.Cell || len(out.Runs) == sketchRuns {
 			break
 		}
-		var s size
-		s.add(run)
-		sketch := &tampv1.RunSketch{Bytes: s.bytes, Files: s.files, State: tampv1.RunState_RUN_STATE_FREE}
-		if !im.Mergeable(run) {
+		sketch := &tampv1.RunSketch{Bytes: run.Bytes, Files: run.Facts().Files, State: tampv1.RunState_RUN_STATE_FREE}
+		if im.TooLarge(run.Bytes, run.PackedBytes()) {
 			sketch.State = tampv1.RunState_RUN_STATE_FULL
 		}
 		out.Runs, shown[run.Position] = append(out.Runs, sketch), sketch

@@ -74,7 +74,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 	}
 	f.header = &wire.CatalogHeader{
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
-		Builds: c.builds.names, Starts: c.starts,
+		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: c.forgottenTable,
@@ -99,6 +99,7 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 			Id: j.ID, Table: j.Table.table, Partition: j.spans[0].Partition, Window: j.spans[0].Window,
 			Positions: j.Positions(), MayDropTombstones: j.mayDropTombstones,
 			Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
+			Merge: j.merge.ID(), Part: j.part,
 		})
 	}
 	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {

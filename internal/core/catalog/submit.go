@@ -59,7 +59,11 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		}
 		positions, size = append(positions, at.First), size+len(c.runs[0].record)
 		if holder == nil && t.reserved.Has(at.First) {
-			holder = t.jobList[slices.IndexFunc(t.jobList, func(j *Job) bool { return slices.Contains(j.positions, at.First) })]
+			i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.merge == nil && slices.Contains(j.positions, at.First) })
+			if i < 0 {
+				return Refuse(conflict, "a merge that Tamp planned earlier still holds the run of %q: wait for it, or cancel one of its jobs", path)
+			}
+			holder = t.jobList[i]
 		}
 	}
 	switch {
@@ -67,8 +71,8 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return &wire.Outcome{Job: holder.ID}
 	case holder != nil:
 		return Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
-	case size > maxJobPackedBytes:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, maxJobPackedBytes)
+	case size > MaxJobPackedBytes:
+		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, MaxJobPackedBytes)
 	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
 		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
 			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
@@ -86,7 +90,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 // holds reports whether one of a run's files has a path.
 func (f folder) holds(run *Run, path string) bool {
 	for file := range run.files() {
-		if strings.HasSuffix(path, file.name) && f.path(run.origin(), file.name) == path {
+		if strings.HasSuffix(path, file.name) && f.path(file.origin, file.name) == path {
 			return true
 		}
 	}

@@ -82,9 +82,8 @@ func (s *Sweep) Orphans(paths []string) []string {
 // known yields every file that is live, kept for a backup or waiting as garbage.
 func (t *tableState) known(yield func(origin, string) bool) {
 	for run := range t.Runs {
-		from := run.origin()
 		for f := range run.files() {
-			if !yield(from, f.name) {
+			if !yield(f.origin, f.name) {
 				return
 			}
 		}

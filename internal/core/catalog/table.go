@@ -12,11 +12,13 @@ import (
 // A Table is a named set of files.
 type Table struct {
 	tableState
-	reserved Positions
-	jobList  []*Job                   // In no order.
-	pins     btree.Set[uint64]        // Their counters.
-	troubled *btree.Map[uint64, *Job] // Nil until a job goes wrong.
-	rank     rank
+	// The runs that jobs and merges hold, and those of them that are quarantined.
+	reserved, quarantinedRuns Positions
+	merges                    []*Merge                 // By rising id.
+	jobList                   []*Job                   // In no order.
+	pins                      btree.Set[uint64]        // Their counters.
+	troubled                  *btree.Map[uint64, *Job] // Nil until a job goes wrong.
+	rank                      rank
 
 	image      *Image   // Nil if the table has changed since the last was made.
 	stale      bool     // It is in the catalog's stale list.
@@ -54,21 +56,19 @@ type tableState struct {
 	kept []keptRuns // Images share it, so it is only appended to or replaced.
 
 	size size
-	// Pairs of adjacent mergeable runs: merging them all would remove this many.
+	// The backlog, as a pairCounter counts it.
 	pairs             int64
 	jobs, quarantined int64
 }
 
 type size struct{ runs, files, bytes, rows, untimedRuns uint64 }
 
-func (s *size) add(run *Run) {
+func (s *size) add(run *Run, facts *Facts) {
 	s.runs++
+	s.files += facts.Files
 	s.bytes += run.Bytes
+	s.rows += facts.Rows
 	s.untimedRuns += run.untimed()
-	for f := range run.files() {
-		s.files++
-		s.rows += f.rows
-	}
 }
 
 var firstPlace = Place{Cell: Cell{Window: math.MinInt64}}
@@ -85,21 +85,14 @@ func (t *tableState) Dropped() bool { return t.dropped }
 // Merging reports whether the table's jobs may start.
 func (t *tableState) Merging() bool { return !t.mergingPaused && !t.dropped }
 
-// Backlog returns the number of runs that merging can still remove.
+// Backlog returns about how many runs merging will still remove.
 func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
 
-// HasPairs reports whether any two mergeable runs are adjacent. Backlog can be 0 although some are,
-// since it takes every quarantined run to have two neighbours.
-func (t *tableState) HasPairs() bool { return t.pairs > 0 }
+// Bytes returns the size of the table's live files.
+func (t *tableState) Bytes() uint64 { return t.size.bytes }
 
 // A quarantined run cannot join either neighbour.
 func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
-
-// Mergeable reports whether a run is small enough to be an input, in bytes and in files.
-func (t *tableState) Mergeable(run *Run) bool {
-	p := t.spec.Policy
-	return run.Bytes < p.FullRunBytes && len(run.record)*int(p.FanIn) <= maxJobPackedBytes
-}
 
 // Runs yields every live run, in a listing's order. The Run is reused.
 func (t *tableState) Runs(yield func(*Run) bool) { t.runs.from(firstPlace)(yield) }
@@ -107,6 +100,35 @@ func (t *tableState) Runs(yield func(*Run) bool) { t.runs.from(firstPlace)(yield
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 func (t *Table) Around(s Span, margin int, buf []Run) []Run {
 	return t.runs.around(s, margin, buf)
+}
+
+// RunsFrom yields the runs at or after a place, in a listing's order. The Run is reused.
+func (t *tableState) RunsFrom(at Place) func(yield func(*Run) bool) { return t.runs.from(at) }
+
+// Newest returns the facts of a cell's newest run, if it has any.
+func (t *Table) Newest(cell Cell) (Facts, bool) {
+	var buf [32]Run
+	runs := t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, buf[:0])
+	if len(runs) == 0 {
+		return Facts{}, false
+	}
+	return runs[len(runs)-1].Facts(), true
+}
+
+// IsOldest reports whether no run of its cell is before a place.
+func (t *Table) IsOldest(at Place) bool {
+	for run := range t.runs.from(Place{Cell: at.Cell}) {
+		return !run.Less(at)
+	}
+	return true
+}
+
+// OpenMerges returns how many merges in parts the table has.
+func (t *Table) OpenMerges() int { return len(t.merges) }
+
+// Quarantined reports whether the run at a position is quarantined, or has a file that is.
+func (t *Table) Quarantined(position uint64) bool {
+	return t.quarantined > 0 && t.quarantinedRuns.Has(position)
 }
 
 // Reserved reports whether a job holds the run at a position.
@@ -125,29 +147,26 @@ func (t *tableState) Info() *tampv1.Table {
 	}
 }
 
-func (t *tableState) pairsIn(runs []Run) (pairs int64) {
-	previous := false
-	for i := range runs {
-		mergeable := t.Mergeable(&runs[i])
-		if previous && mergeable {
-			pairs++
-		}
-		previous = mergeable
-	}
-	return pairs
-}
-
 // measure counts from scratch what the table keeps running totals of.
 func (t *tableState) measure() (s size, pairs int64) {
-	var previous Run
+	var counter pairCounter
 	for run := range t.Runs {
-		if s.runs > 0 && previous.Cell == run.Cell && t.Mergeable(&previous) && t.Mergeable(run) {
-			pairs++
-		}
-		s.add(run)
-		previous = *run
+		facts := run.Facts()
+		s.add(run, &facts)
+		counter.see(t, run, &facts)
 	}
-	return s, pairs
+	return s, counter.pairs
+}
+
+// measureRuns is measure for some adjacent runs.
+func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
+	var counter pairCounter
+	for i := range runs {
+		facts := runs[i].Facts()
+		s.add(&runs[i], &facts)
+		counter.see(t, &runs[i], &facts)
+	}
+	return s, counter.pairs
 }
 
 func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
@@ -191,13 +210,19 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 	c.ranking.update(t)
 }
 
-// replaceRuns is how live runs change, except in a drop: those in s, of the given size, go, and packed ones come.
-func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
+// replaceRuns is how live runs change, except in a drop: those in s go, and packed ones come. It returns the
+// new runs with up to one neighbour on each side, which last until it is next called.
+func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
+	c.runs = t.runs.around(s, 1, c.runs)
+	return c.replaceAmong(t, s, c.runs, packed)
+}
+
+// replaceAmong is replaceRuns for a caller that has just read the runs in s and their neighbours.
+func (c *Catalog) replaceAmong(t *Table, s Span, old []Run, packed []byte) []Run {
 	c.raiseVersion(t)
 	if t.history != nil {
 		t.history.record(t, s)
 	}
-	old := t.runs.around(s, 1, c.runs)
 	first, end := 0, len(old)
 	if first < end && old[first].Position < s.First {
 		first++
@@ -205,18 +230,20 @@ func (c *Catalog) replaceRuns(t *Table, s Span, removed size, packed []byte) {
 	if first < end && old[end-1].Position > s.Last {
 		end--
 	}
-	runs, total, added := c.newRuns[:0], t.size, string(packed)
-	runs = append(runs, old[:first]...)
+	added := string(packed)
+	runs := append(c.newRuns[:0], old[:first]...)
 	for rest := added; rest != ""; {
 		runs = append(runs, Run{})
 		rest = runs[len(runs)-1].cut(rest)
-		total.add(&runs[len(runs)-1])
 	}
 	runs = append(runs, old[end:]...)
-	c.setSize(t, total.minus(removed), t.pairs-t.pairsIn(old)+t.pairsIn(runs))
+	sizeBefore, pairsBefore := t.measureRuns(old)
+	sizeAfter, pairsAfter := t.measureRuns(runs)
+	// The difference may wrap around, and the sum is right all the same.
+	c.setSize(t, t.size.minus(sizeBefore.minus(sizeAfter)), t.pairs-pairsBefore+pairsAfter)
 	t.runs.replace(s, old[first:end], added)
-	c.runs, c.newRuns = old, runs
-	c.observer.Freed(t, runs)
+	c.newRuns = runs
+	return runs
 }
 
 // Revision returns the number that rises each time the table is altered.

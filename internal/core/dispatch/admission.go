@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -23,6 +25,8 @@ const (
 	maxUnspentTokens = 200_000
 	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
 	maxGarbageFiles = 250_000_000
+
+	defaultMaxBacklogBytes = 256 << 30
 
 	retryAfterMs = 200
 )
@@ -91,9 +95,8 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()))
 	case *wire.Command_BeginIngest:
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.overShare(op.BeginIngest.GetTable(), cmd.GetOwner()))
-		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil && pressed(t) {
-			reason = fmt.Sprintf("table %q has %d runs waiting to be merged, above its limit of %d: add workers",
-				t.Spec().GetName(), t.Backlog(), t.Spec().GetPolicy().GetMaxBacklogRuns())
+		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil {
+			reason = cmp.Or(d.overBacklog(t), reason)
 		}
 	}
 	if reason == "" {
@@ -105,4 +108,32 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 }
 
 // HoldsBack reports whether a table's own backlog keeps it from new ingests.
-func (d *Dispatcher) HoldsBack(t *catalog.Table) bool { return pressed(t) }
+func (d *Dispatcher) HoldsBack(t *catalog.Table) bool {
+	return pressed(t) || d.bytesBehind(t) > maxBacklogBytes(t)
+}
+
+func maxBacklogBytes(t *catalog.Table) uint64 {
+	return cmp.Or(t.Spec().GetPolicy().GetMaxBacklogBytes(), defaultMaxBacklogBytes)
+}
+
+// bytesBehind returns the size of the table's blocks that have filled and wait for a slot. The parts of a merge
+// that has begun do not count, since one large merge would then stop the writers for as long as it lasts.
+func (d *Dispatcher) bytesBehind(of *catalog.Table) uint64 {
+	if t := d.tables[of.ID()]; t != nil {
+		return uint64(t.ready.blockBytes)
+	}
+	return 0
+}
+
+// overBacklog says why a table's own backlog keeps it from new ingests, or "".
+func (d *Dispatcher) overBacklog(t *catalog.Table) string {
+	switch {
+	case pressed(t):
+		return fmt.Sprintf("table %q has %d runs waiting to be merged, above its limit of %d: add workers",
+			t.Spec().GetName(), t.Backlog(), t.Spec().GetPolicy().GetMaxBacklogRuns())
+	case d.HoldsBack(t):
+		return fmt.Sprintf("table %q has about %s waiting to be merged, above its limit of %s: add workers",
+			t.Spec().GetName(), humanize.IBytes(d.bytesBehind(t)), humanize.IBytes(maxBacklogBytes(t)))
+	}
+	return ""
+}

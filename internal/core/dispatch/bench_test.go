@@ -53,9 +53,7 @@ func BenchmarkJob(b *testing.B) {
 		}
 		outcomes := r.catalog.Apply(entry)
 		for _, cmd := range entry.GetCommands() {
-			if g := cmd.GetGrant(); g != nil {
-				r.Settle(g)
-			}
+			r.Settle(cmd)
 		}
 		serial += time.Since(start)
 		running[turn%2] = nil

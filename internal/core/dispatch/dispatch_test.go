@@ -19,6 +19,7 @@ type rig struct {
 	*Dispatcher
 	calls     uint64
 	rewritten uint64
+	cuts      bool // Its workers honour cut keys.
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
@@ -32,21 +33,37 @@ func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
 }
 
 func (r *rig) apply(cmd *wire.Command) *wire.Outcome {
-	o := r.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+	entry := &wire.Entry{Commands: []*wire.Command{cmd}}
+	r.StampAge(entry)
+	o := r.catalog.Apply(entry)[0]
 	if o.GetRefusal() != nil || o.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
 		r.Fatalf("%v: %v", cmd, o)
 	}
-	for _, n := range r.TakeNarrows() {
-		r.apply(&wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
-	}
+	r.Settle(cmd)
+	r.decide()
 	return o
+}
+
+// decide applies what the dispatcher has decided without a claim.
+func (r *rig) decide() {
+	for _, decision := range r.TakeDecisions() {
+		r.apply(decision)
+	}
+}
+
+func commandOf(g *wire.Grant) *wire.Command { return &wire.Command{Op: &wire.Command_Grant{Grant: g}} }
+
+// lead makes the dispatcher forget all that it knew, as a change of leader does.
+func (r *rig) lead() {
+	r.Follow()
+	r.Lead()
 }
 
 func (r *rig) commit(lease *wire.Outcome, window int64, sizes ...uint64) {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	for i, size := range sizes {
 		path := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i)
-		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size}}})
+		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size, Tombstones: new(uint64)}}})
 	}
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
 }
@@ -61,16 +78,22 @@ func (r *rig) ingest(table string, window int64, sizes ...uint64) {
 
 func (r *rig) plan(worker string) *wire.Grant {
 	r.calls++
-	r.SetTime(r.now)
-	return r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker}}, 1)
+	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker, HonoursCuts: r.cuts}}
+	for {
+		r.SetTime(r.now)
+		g := r.Plan(claim, 1)
+		more := len(r.scans)+len(r.decisions) > 0 || r.misses >= maxMisses || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters) > 0)
+		if r.decide(); g != nil || !more {
+			return g
+		}
+	}
 }
 
 func (r *rig) grant(g *wire.Grant) *wire.Outcome {
 	if g == nil {
 		return nil
 	}
-	defer r.Settle(g)
-	return r.apply(&wire.Command{Op: &wire.Command_Grant{Grant: g}})
+	return r.apply(commandOf(g))
 }
 
 func (r *rig) start() *wire.Outcome { return r.grant(r.plan("w")) }
@@ -138,7 +161,7 @@ func TestTablesTakeTurnsAndAHotOneGetsTheRest(t *testing.T) {
 
 func TestAQuietCellMergesOnceItHasRested(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
-	r.ingest("t", 0, 500, 1)
+	r.ingest("t", 0, 2, 1)
 	early := r.drain()
 	r.SetTime(900 * time.Millisecond)
 	r.ingest("t", 0, 1)
@@ -170,9 +193,9 @@ func TestBackPressureCountsOnlyWhatMergingReducesAndEndsByItself(t *testing.T) {
 func TestALostGrantIsOfferedAgain(t *testing.T) {
 	r := newRig(t, nil, "t")
 	r.ingest("t", 0, ones(10)...)
-	r.Settle(r.plan("w"))
+	r.Settle(commandOf(r.plan("w")))
 	r.fail(r.start(), tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
-	r.Settle(r.plan("w"))
+	r.Settle(commandOf(r.plan("w")))
 	if jobs := r.drain(); jobs != 1 {
 		t.Fatalf("%d jobs ran", jobs)
 	}
@@ -180,7 +203,7 @@ func TestALostGrantIsOfferedAgain(t *testing.T) {
 
 func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
 	r := newRig(t, nil, "t")
-	r.ingest("t", 0, ones(11)...)
+	r.ingest("t", 0, ones(10)...)
 	var bad string
 	for _, worker := range []string{"w1", "w2"} {
 		job := r.grant(r.plan(worker))
@@ -207,8 +230,7 @@ func TestALoadedCatalogKeepsTheWorkBesideAQuarantinedRun(t *testing.T) {
 		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
 	}
 	r.ingest("t", 1, 1, 1)
-	r.Dispatcher = New(r.catalog)
-	r.Lead()
+	r.lead()
 	if jobs := r.drain(); jobs != 1 {
 		t.Fatalf("%d jobs ran in the sound cell", jobs)
 	}
@@ -272,7 +294,7 @@ func TestHintsMissNothing(t *testing.T) {
 			case n < 7 && len(planned) > 0:
 				running, planned = append(running, r.grant(planned[0])), planned[1:]
 			case n == 7 && len(planned) > 0:
-				r.Settle(planned[0])
+				r.Settle(commandOf(planned[0]))
 				planned = planned[1:]
 			case len(running) > 0:
 				i := random.IntN(len(running))
@@ -287,16 +309,17 @@ func TestHintsMissNothing(t *testing.T) {
 			r.merge(job)
 		}
 		r.drain()
-		if offers, _ := New(r.catalog).Offers(); len(offers) > 0 {
+		before := r.plans
+		if r.lead(); r.plan("w") != nil {
 			t.Fatalf("seed %d: a job was missed", seed)
 		}
-		r.catalog.Observe(r.Dispatcher)
+		r.plans = before
 		for range 20 {
 			r.SetTime(r.now + time.Second)
 			r.drain()
 		}
-		if backlog := r.catalog.Table("t").Backlog(); backlog > 0 || r.formats[0].chances != 0 {
-			t.Fatalf("seed %d: a backlog of %d and %d hints are left", seed, backlog, r.formats[0].chances)
+		if backlog := r.catalog.Table("t").Backlog(); backlog > 0 || r.formats[0].ready != (workload{}) {
+			t.Fatalf("seed %d: a backlog of %d and %+v are left", seed, backlog, r.formats[0].ready)
 		}
 	}
 }
@@ -315,7 +338,7 @@ func TestASkewedTrickleIsRewrittenOnlyLogarithmicallyOften(t *testing.T) {
 		}
 		t.Logf("fan-in %d: %.1f rewrites, at most %d runs", fanIn, float64(r.rewritten)/float64(ingested), most)
 		// The logarithm of 10,000, to the base by which similar sizes grow, with room for the skew.
-		if limit := map[uint32]uint64{2: 28, 10: 8}[fanIn]; r.rewritten > limit*ingested || most > uint64(pressureRuns(int(fanIn))) {
+		if limit := map[uint32]uint64{2: 28, 10: 8}[fanIn]; r.rewritten > limit*ingested || most > 40 {
 			t.Fail()
 		}
 	}

@@ -10,94 +10,158 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// An explanation reads at most this many runs and timers.
+const maxExplained = 4096
+
+type findings []*tampv1.Finding
+
+func (f *findings) add(kind tampv1.FindingKind, format string, args ...any) {
+	*f = append(*f, &tampv1.Finding{Kind: kind, Text: fmt.Sprintf(format, args...)})
+}
+
 // Explain says what the leader would do for a table, given a free slot. Its work is bounded.
-func (d *Dispatcher) Explain(of *catalog.Table) (findings []*tampv1.Finding) {
-	found := func(kind tampv1.FindingKind, format string, args ...any) {
-		findings = append(findings, &tampv1.Finding{Kind: kind, Text: fmt.Sprintf(format, args...)})
-	}
-	t, policy := d.table(of), of.Spec().GetPolicy()
+func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
+	var found findings
+	t := d.table(of)
 	if !t.Merging() {
-		found(tampv1.FindingKind_FINDING_KIND_PAUSED, `Merging is paused. "tamp resume" starts it again.`)
+		found.add(tampv1.FindingKind_FINDING_KIND_PAUSED, `Merging is paused. "tamp resume" starts it again.`)
 	}
 	jobs, troubled, quarantined := t.JobCounts()
 	if quarantined > 0 {
-		found(tampv1.FindingKind_FINDING_KIND_QUARANTINED, `Quarantined runs: %d. No merge can cross them. %s See "tamp jobs --failing".`,
+		found.add(tampv1.FindingKind_FINDING_KIND_QUARANTINED,
+			`Quarantined runs: %d. No merge can cross them, and no tombstone after one can go. %s See "tamp jobs --failing".`,
 			quarantined, d.explainTrouble(t, true))
 	}
 	if troubled > quarantined {
-		found(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
+		found.add(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
 			troubled-quarantined, d.explainTrouble(t, false))
 	}
-	if t.Merging() && d.hasJob(t) {
-		found(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot.")
+	d.explainReady(t, &found)
+	if jobs > troubled || t.OpenMerges() > quarantined {
+		found.add(tampv1.FindingKind_FINDING_KIND_MERGING, "It is merging. Jobs under way: %d.%s", jobs-troubled, explainMerges(t))
 	}
-	if jobs > troubled {
-		found(tampv1.FindingKind_FINDING_KIND_MERGING, "It is merging. Jobs under way: %d.", jobs-troubled)
+	d.explainSetAside(t, &found)
+	d.explainTimers(t, &found)
+	if t.Spec().GetPolicy().GetOwnPlanner() {
+		found.add(tampv1.FindingKind_FINDING_KIND_OWN_PLANNER, "The table has its own planner, so it merges only the jobs that are submitted.")
 	}
-	if text := d.explainRest(t); text != "" {
-		found(tampv1.FindingKind_FINDING_KIND_RESTING, "%s", text)
+	if len(found) == 0 {
+		found.add(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE, "There is nothing to merge: %s.", d.explainRest(t))
 	}
-	if policy.GetOwnPlanner() {
-		found(tampv1.FindingKind_FINDING_KIND_OWN_PLANNER, "The table has its own planner, so it merges only the jobs that are submitted.")
-	}
-	if len(findings) == 0 {
-		found(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE,
-			"There is nothing to merge: no cell has two runs in a row that are not full. A run is full at %s.", humanize.IBytes(policy.GetFullRunBytes()))
-	}
-	return findings
+	return found
 }
 
-// hasJob examines the table's hints as a search for work would. If there are too many, it assumes so.
-func (d *Dispatcher) hasJob(t *table) bool {
-	if d.dueRetry(t) != 0 {
-		return true
+func explainMerges(t *table) string {
+	if t.OpenMerges() == 0 {
+		return ""
 	}
-	for range maxMisses {
-		h, ok := t.fresh.first()
-		if !ok {
-			return false
-		}
-		if _, ok := d.examine(t, h); ok {
-			break
-		}
-	}
-	return true
+	return fmt.Sprintf(" Merges in parts: %d.", t.OpenMerges())
 }
 
-// explainRest describes the runs that will be the next to end their quiet time, or returns "".
+// explainReady looks for a job as an offer would.
+func (d *Dispatcher) explainReady(t *table, found *findings) {
+	c, ok := d.nextOf(t, true)
+	switch {
+	case ok && c.needsCuts():
+		found.add(tampv1.FindingKind_FINDING_KIND_READY,
+			"A job is ready, and waits for a free slot of a worker that honours cut keys, since it has runs of %s or more.",
+			humanize.IBytes(t.Spec().GetPolicy().GetFullRunBytes()))
+	case ok:
+		found.add(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot.")
+	case d.misses >= maxMisses || d.scanning(t.Table):
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, "The leader is still looking through the table's runs. Ask again in a moment.")
+	}
+}
+
+func (c *choice) needsCuts() bool {
+	for i := range c.inputs {
+		if c.table.TooLarge(c.inputs[i].Bytes, c.inputs[i].PackedBytes()) {
+			return true
+		}
+	}
+	return c.job != nil && c.job.HasCutKeys()
+}
+
+// explainSetAside names a cell that would merge on a worker that honours cut keys.
+func (d *Dispatcher) explainSetAside(t *table, found *findings) {
+	policy := t.Spec().GetPolicy()
+	for _, c := range t.asideCells[:min(len(t.asideCells), maxExplained/widest(policy))] {
+		p := picker{Dispatcher: d, table: t, cell: &cell{Cell: c}, cuts: true}
+		if p.space() != nil || p.settle(true) != nil || p.hasTombstones() {
+			found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+				"Partition %q, window %d has runs of %s or more. They merge, and lose their deleted rows, only on a worker that honours cut keys, and none has asked for them.",
+				c.Partition, c.Window, humanize.IBytes(policy.GetFullRunBytes()))
+			return
+		}
+	}
+}
+
+// explainTimers describes the next merge that only time holds up, of each kind. It tries the rules as they will then
+// be tried, so that it promises no merge that will not happen.
+func (d *Dispatcher) explainTimers(t *table, found *findings) {
+	var quiet, purge *cell
+	var quietRuns int
+	policy := t.Spec().GetPolicy()
+	for _, c := range t.timers.items[:min(t.timers.Len(), maxExplained/widest(policy))] {
+		p := picker{Dispatcher: d, table: t, cell: c, cuts: !t.isAside[c.Cell]}
+		if c.turn != nil {
+			continue // It waits for a slot, and not for time.
+		}
+		if c.quietUntried && (quiet == nil || c.arrivedMs < quiet.arrivedMs) {
+			if runs := p.settle(true); runs != nil {
+				quiet, quietRuns = c, len(runs)
+			}
+		}
+		if c.tombstoneMs != catalog.Never && (purge == nil || c.tombstoneMs < purge.tombstoneMs) && p.hasTombstones() {
+			purge = c
+		}
+	}
+	in := func(ms int64) time.Duration { return roundUp(time.Duration(max(0, ms-d.ageMs())) * time.Millisecond) }
+	if c := quiet; c != nil {
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+			"Partition %q, window %d has %d runs to merge, and a job starts after every %d ingests. If no more arrive, they merge in %v.",
+			c.Partition, c.Window, quietRuns, policy.GetFanIn(), in(c.arrivedMs+int64(policy.GetQuietMs())))
+	}
+	if c := purge; c != nil {
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+			`Partition %q, window %d may have deleted rows, and their purge starts within %v. "tamp table merge" starts it now.`,
+			c.Partition, c.Window, in(purgeDueMs(policy, c.tombstoneMs)))
+	}
+}
+
+func (p *picker) hasTombstones() bool {
+	free, _ := p.oldestFree()
+	for i := range free {
+		if free[i].Tombstones.NeedPurge(i == 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// explainRest says why a table that waits for nothing has the runs that it has.
 func (d *Dispatcher) explainRest(t *table) string {
-	r, fanIn := t.soonestRest(), int(t.Spec().GetPolicy().GetFanIn())
-	if r == nil {
-		return ""
-	}
-	d.runs = t.Around(r.Span(), pressureRuns(fanIn), d.runs)
-	stretch := t.freeAround(d.runs, r.Position)
-	if len(stretch) < 2 {
-		return ""
-	}
-	if _, n := choose(stretch, fanIn, false); n > 0 {
-		return "" // More runs have come since the hint went to rest.
-	}
-	why := "they are too unlike in size to be worth a merge yet"
-	if len(stretch) < fanIn {
-		why = fmt.Sprintf("a job takes %d", fanIn)
-	}
-	return fmt.Sprintf("Partition %q, window %d has %d runs in a row, and %s. If no more arrive, they merge in %v.",
-		r.Partition, r.Window, len(stretch), why, roundUp(r.wakes-d.now))
-}
-
-// soonestRest compares a bounded number of resting hints. Which ones may differ between calls, but only words depend on it.
-func (t *table) soonestRest() (soonest *rest) {
-	seen := 0
-	for _, r := range t.resting {
-		if soonest == nil || r.less(soonest) {
-			soonest = r
+	p := picker{Dispatcher: d, table: t, cuts: true}
+	var previous seenRun
+	several, read := false, 0
+	for run := range t.Runs {
+		r := p.see(run)
+		if read > 0 && previous.Cell == r.Cell {
+			if r.divides || previous.divides {
+				return fmt.Sprintf("partition %q, window %d has a run that is left alone. It has as many files as a run may, "+
+					`or it was full when it was imported or upgraded, and then only "tamp table merge" rewrites it`, r.Partition, r.Window)
+			}
+			several = true
 		}
-		if seen++; seen == maxMisses {
+		previous = r
+		if read++; read == maxExplained {
 			break
 		}
 	}
-	return soonest
+	if several || read == maxExplained {
+		return `where a cell has several runs, each is over twice the newer ones, so merging would cost more than it saves. "tamp table merge" does it anyway`
+	}
+	return "no cell has two runs"
 }
 
 // explainTrouble describes the table's oldest job that is quarantined, or that has failed and is not.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -26,8 +27,7 @@ func TestAForcedMergeEndsAtOneRunAndOutlivesItsLeader(t *testing.T) {
 	}
 	r.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{MinWindow: new(int64(1))}})
 	r.merge(r.start())
-	r.Dispatcher = New(r.catalog)
-	r.Lead()
+	r.lead()
 	if r.drain(); r.runs() != 8+1 {
 		t.Fatalf("%d runs are left", r.runs())
 	}
@@ -43,6 +43,8 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 		r.ingest("t", 0, 1, 1, 1, 1)
 		path := fmt.Sprint("tamp/00000001/64/1-", removed)
 		r.alterNow(&tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: path, Force: true}})
+		r.drain()
+		r.SetTime(10 * time.Minute)
 		if r.drain(); r.runs() != 1 {
 			t.Errorf("without run %d, %d runs are left", removed, r.runs())
 		}

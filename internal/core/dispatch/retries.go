@@ -24,9 +24,8 @@ const (
 
 // retries holds the leader's plans for the jobs that wait.
 type retries struct {
-	due     map[uint64]time.Duration // A timer or a table's retry counts only if this agrees.
-	timers  *btree.BTreeG[timer]
-	narrows []*wire.Narrow
+	due    map[uint64]time.Duration // A timer or a table's retry counts only if this agrees.
+	timers *btree.BTreeG[timer]
 }
 
 type timer struct {
@@ -44,42 +43,16 @@ func (r *retries) scheduled(job uint64) bool {
 	return ok
 }
 
-// Lead makes plans for the jobs that wait. Their delays start again.
-func (d *Dispatcher) Lead() {
-	d.leading = true
-	for _, j := range d.catalog.WaitingJobs() {
-		d.JobWaits(j)
-	}
-}
-
-// Follow drops those plans. Every planned grant must still be settled.
-func (d *Dispatcher) Follow() {
-	d.leading, d.retries, d.failures = false, newRetries(), failures{}
-	for _, t := range d.tables {
-		t.running, t.expected = 0, 0
-	}
-}
-
 // JobWaits implements catalog.Observer.
 func (d *Dispatcher) JobWaits(j *catalog.Job) {
-	if !d.leading {
-		return
-	}
 	if n := narrowing(j); n != nil {
-		d.retries.narrows = append(d.retries.narrows, n)
+		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
 		return
 	}
 	due := d.now + backoff(j.Trouble)
 	d.retries.due[j.ID] = due
 	d.retries.timers.Set(timer{due, j.ID})
 	d.wakeRetries()
-}
-
-// TakeNarrows returns the decisions to narrow jobs that were made since the last call.
-func (d *Dispatcher) TakeNarrows() []*wire.Narrow {
-	narrows := d.retries.narrows
-	d.retries.narrows = nil
-	return narrows
 }
 
 // narrowing decides whether a job has failed too often to be tried again as it is.
@@ -92,7 +65,7 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 	for i, a := range blames {
 		for _, b := range blames[:i] {
 			if a.GetPath() == b.GetPath() && a.GetWorker() != b.GetWorker() {
-				return &wire.Narrow{Job: j.ID, Quarantine: a.GetPosition()}
+				return &wire.Narrow{Job: j.ID, Quarantine: a.GetPosition(), Path: a.GetPath()}
 			}
 		}
 	}
@@ -100,8 +73,8 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 		return nil
 	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.
-	if positions := j.Positions(); len(positions) == 1 {
-		return &wire.Narrow{Job: j.ID, Quarantine: positions[0]}
+	if j.Indivisible() {
+		return &wire.Narrow{Job: j.ID, Quarantine: j.Positions()[0]}
 	}
 	return &wire.Narrow{Job: j.ID}
 }
@@ -137,25 +110,82 @@ func (d *Dispatcher) wakeRetries() {
 		if j := d.catalog.Waiting(next.job); j == nil {
 			delete(d.retries.due, next.job)
 		} else {
-			t := d.table(j.Table)
-			t.retries = append(t.retries, j.ID)
-			t.format.chances++
-			t.enqueue()
+			d.table(j.Table).addWaiting(j, d.now)
 		}
 	}
 }
 
-// dueRetry returns a job of the table that is due for another attempt, or 0.
-func (d *Dispatcher) dueRetry(t *table) uint64 {
-	for ; len(t.retries) > 0; t.retries = t.retries[1:] {
-		job := t.retries[0]
-		if due, ok := d.retries.due[job]; ok && due <= d.now {
-			if t.Merging() && d.catalog.Waiting(job) != nil {
-				return job
-			}
-			delete(d.retries.due, job)
-		}
-		t.format.chances--
+// waitingJobs are a table's jobs that are due for an attempt. Those with cut keys are apart, since not every
+// worker may have them.
+type waitingJobs struct {
+	plainJobs, cutJobs indexedHeap[*waitingJob]
+}
+
+type waitingJob struct {
+	*catalog.Job
+	// 0 for a retry or a submitted job, which goes before any new one. For a part's first attempt it is the size
+	// of its merge, so the smallest merge ends first.
+	rank  uint64
+	since time.Duration
+	slot  int
+}
+
+func (a *waitingJob) before(b *waitingJob) bool {
+	switch {
+	case a.rank != b.rank:
+		return a.rank < b.rank
+	case a.since != b.since:
+		return a.since < b.since
 	}
-	return 0
+	return a.ID < b.ID
+}
+
+func newWaitingJobs() waitingJobs {
+	h := indexedHeap[*waitingJob]{less: (*waitingJob).before, slot: func(j *waitingJob) *int { return &j.slot }}
+	return waitingJobs{h, h}
+}
+
+func (t *table) heapOf(j *catalog.Job) *indexedHeap[*waitingJob] {
+	if j.HasCutKeys() {
+		return &t.cutJobs
+	}
+	return &t.plainJobs
+}
+
+func (t *table) addWaiting(j *catalog.Job, now time.Duration) {
+	w := &waitingJob{Job: j, since: now}
+	if j.Merge() != nil && j.Trouble == nil {
+		w.rank = j.Merge().State().GetBytes()
+	}
+	t.heapOf(j).set(w)
+	t.count(workload{jobs: 1, jobBytes: int64(j.Bytes())})
+	t.enqueue()
+}
+
+func (t *table) removeWaiting(w *waitingJob) {
+	t.heapOf(w.Job).remove(w)
+	t.count(workload{jobs: -1, jobBytes: -int64(w.Bytes())})
+}
+
+// firstDue returns the first job of a heap that is still due for an attempt, or nil.
+func (d *Dispatcher) firstDue(t *table, jobs *indexedHeap[*waitingJob]) *waitingJob {
+	for w := jobs.top(); w != nil; w = jobs.top() {
+		if due, ok := d.retries.due[w.ID]; ok && due <= d.now {
+			if t.Merging() && d.catalog.Waiting(w.ID) != nil {
+				return w
+			}
+			delete(d.retries.due, w.ID)
+		}
+		t.removeWaiting(w)
+	}
+	return nil
+}
+
+// dueJob returns the table's waiting job that should have the next attempt, or nil.
+func (d *Dispatcher) dueJob(t *table, cuts bool) *waitingJob {
+	plain := d.firstDue(t, &t.plainJobs)
+	if cut := d.firstDue(t, &t.cutJobs); cuts && cut != nil && (plain == nil || cut.before(plain)) {
+		return cut
+	}
+	return plain
 }

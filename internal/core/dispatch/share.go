@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -27,7 +26,7 @@ const (
 // A share is a table's account of slot time.
 type share struct {
 	tag time.Duration
-	// The tag after one more usual job. It orders the queue, so it changes only with a call to heap.Fix.
+	// The tag after one more usual job. It orders the queue, so it changes only in takePlace.
 	finish time.Duration
 	// The order of arrival in the queue, which breaks ties.
 	ticket uint64
@@ -42,61 +41,41 @@ type share struct {
 	expected time.Duration
 }
 
-// A queue holds the tables of a format that may have work. It is a heap, with the next to be served first.
+// A queue holds the tables of a format that may have work, with the next to be served on top.
 type queue struct {
-	tables  []*table
+	indexedHeap[*table]
 	tickets uint64
 	// The tag at which the last job started. A table that was idle joins here, so it saves up no credit.
 	clock time.Duration
 }
 
-func (q *queue) Len() int { return len(q.tables) }
-
-func (q *queue) Less(i, j int) bool {
-	a, b := &q.tables[i].share, &q.tables[j].share
-	return a.finish < b.finish || (a.finish == b.finish && a.ticket < b.ticket)
-}
-
-func (q *queue) Swap(i, j int) {
-	q.tables[i], q.tables[j] = q.tables[j], q.tables[i]
-	q.tables[i].slot, q.tables[j].slot = i+1, j+1
-}
-
-func (q *queue) Push(x any) {
-	t := x.(*table)
-	q.tables = append(q.tables, t)
-	t.slot = len(q.tables)
-}
-
-func (q *queue) Pop() any {
-	last := len(q.tables) - 1
-	t := q.tables[last]
-	q.tables, t.slot = q.tables[:last], 0
-	return t
+func newQueue() queue {
+	return queue{indexedHeap: indexedHeap[*table]{
+		less: func(a, b *table) bool { return a.finish < b.finish || (a.finish == b.finish && a.ticket < b.ticket) },
+		slot: func(t *table) *int { return &t.slot },
+	}}
 }
 
 // enqueue gives a table that may have work a place in its format's queue.
 func (t *table) enqueue() {
 	if t.slot == 0 {
-		q := &t.format.queue
-		t.tag = max(t.tag, q.clock)
-		t.takeTicket()
-		heap.Push(q, t)
+		t.tag = max(t.tag, t.format.queue.clock)
+		t.takePlace()
 	}
 }
 
 // requeue moves a table to where its tag now puts it.
 func (t *table) requeue() {
 	if t.slot != 0 {
-		t.takeTicket()
-		heap.Fix(&t.format.queue, t.slot-1)
+		t.takePlace()
 	}
 }
 
-func (t *table) takeTicket() {
+func (t *table) takePlace() {
 	q := &t.format.queue
 	q.tickets++
 	t.ticket, t.finish = q.tickets, t.tag+t.weighed(t.usualTime)
+	q.set(t)
 }
 
 func (t *table) weighed(d time.Duration) time.Duration {
@@ -136,9 +115,6 @@ func (t *table) correct(took time.Duration) {
 
 // AttemptEnded implements catalog.Observer.
 func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
-	if !d.leading {
-		return
-	}
 	t, took := d.table(j.Table), max(time.Millisecond, time.Duration(end.TookMs)*time.Millisecond)
 	switch {
 	case end.Committed && t.usualTime == 0:

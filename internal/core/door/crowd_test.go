@@ -49,7 +49,7 @@ func TestACrowdedDoorPassesOverOnlyShardsWhoseJobsHardlyWait(t *testing.T) {
 		r.commit(0, c.commands)
 		turns := 0
 		for range 10 {
-			l, _ := r.linkWithWork(&Session{}, []string{"f"})
+			l, _ := r.linkWithWork(&Session{}, &slots{formats: []string{"f"}})
 			turns += int(l.shard)
 		}
 		if turns != c.turns {

@@ -250,7 +250,7 @@ func TestOnlyABusyShardThatKeepsUpLosesItsTurnToThisMembersOwn(t *testing.T) {
 		r.Report(0, 2, &wire.Report{Shard: 1, Term: 1, Offers: []*wire.Offer{c.other}})
 		turns := 0
 		for range 10 {
-			l, _ := r.linkWithWork(&Session{}, []string{"f"})
+			l, _ := r.linkWithWork(&Session{}, &slots{formats: []string{"f"}})
 			turns += int(l.shard)
 		}
 		if turns != c.turns {

@@ -34,8 +34,9 @@ type waiter struct {
 
 // slots are a session's idle waiters for the same formats. Finished ones are skipped.
 type slots struct {
-	formats []string
-	waiters []*waiter
+	formats     []string
+	honoursCuts bool
+	waiters     []*waiter
 }
 
 func (d *Door) park(s *Session, call Call) {
@@ -45,10 +46,10 @@ func (d *Door) park(s *Session, call Call) {
 	if ms := claim.GetPoll().GetWaitMs(); ms > 0 {
 		wait = time.Duration(min(ms, uint64(longestWait.Milliseconds()))) * time.Millisecond
 	}
-	formats := claim.GetPoll().GetFormats()
-	i := slices.IndexFunc(s.idle, func(group *slots) bool { return slices.Equal(group.formats, formats) })
+	formats, cuts := claim.GetPoll().GetFormats(), claim.GetPoll().GetHonoursCuts()
+	i := slices.IndexFunc(s.idle, func(group *slots) bool { return slices.Equal(group.formats, formats) && group.honoursCuts == cuts })
 	if i < 0 {
-		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats})
+		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, honoursCuts: cuts})
 	}
 	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
 	w.worker = d.workerOf(s, claim.GetPoll())
@@ -112,7 +113,7 @@ func (d *Door) claimFor(s *Session, group *slots) {
 	for len(group.waiters) > 0 {
 		last := len(group.waiters) - 1
 		if w := group.waiters[last]; !w.done {
-			l, offer := d.linkWithWork(s, group.formats)
+			l, offer := d.linkWithWork(s, group)
 			if l == nil {
 				return
 			}

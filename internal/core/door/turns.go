@@ -18,25 +18,25 @@ const (
 // linkWithWork picks the shard and the offer for a claim, among those that are not ahead in their share of
 // slots. They take turns, but a session stays with one for a moment: with very short jobs, its slots' verdicts
 // and next grants then come from one log entry and go out in one message. Longer jobs see a new shard at each poll.
-func (d *Door) linkWithWork(s *Session, formats []string) (*link, *wire.Offer) {
+func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
 	if d.now >= s.spareUntil {
 		s.spared = 0
 	}
 	if s.link != nil && d.now < s.linkUntil {
-		if offer := d.fairOffer(s, s.link, formats); offer != nil {
+		if offer := d.fairOffer(s, s.link, group); offer != nil {
 			return s.link, offer
 		}
 	}
 	var own *wire.Offer
 	for _, l := range d.links {
 		if l.leader == d.member && own == nil {
-			own = d.fairOffer(s, l, formats)
+			own = d.fairOffer(s, l, group)
 		}
 	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		l := d.links[d.nextLink]
-		if offer := d.fairOffer(s, l, formats); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
+		if offer := d.fairOffer(s, l, group); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l, offer
 		}
@@ -47,12 +47,12 @@ func (d *Door) linkWithWork(s *Session, formats []string) (*link, *wire.Offer) {
 // fairOffer returns a shard's offer for a session, unless another shard's next job of that format would finish
 // earlier in virtual time. So tables share slots by time whichever shards they are in. That matters only while
 // slots are what is scarce, so a busy shard or a crowded door skips the comparison.
-func (d *Door) fairOffer(s *Session, l *link, formats []string) *wire.Offer {
-	offer := l.offerFor(d.now, s, formats)
+func (d *Door) fairOffer(s *Session, l *link, group *slots) *wire.Offer {
+	offer := l.offerFor(d.now, s, group)
 	if offer == nil || offer.GetRate() >= busyRate || d.rest > 0 {
 		return offer
 	}
-	same := []string{offer.GetFormat()}
+	same := &slots{formats: []string{offer.GetFormat()}, honoursCuts: group.honoursCuts}
 	for _, other := range d.links {
 		if rival := other.offerFor(d.now, s, same); rival != nil && other.finish(rival)+clockTolerance < l.finish(offer) {
 			return nil
@@ -123,9 +123,9 @@ func wellServed(other, own *wire.Offer, crowded bool) bool {
 }
 
 // offerFor returns an offer that has a job left for one of the formats, or nil.
-func (l *link) offerFor(now time.Duration, s *Session, formats []string) *wire.Offer {
+func (l *link) offerFor(now time.Duration, s *Session, group *slots) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return l.unclaimed(o) > s.spared && slices.Contains(formats, o.GetFormat())
+		return l.unclaimed(o) > s.spared && slices.Contains(group.formats, o.GetFormat()) && (group.honoursCuts || !o.GetNeedsCuts())
 	})
 	if i < 0 || l.silent(now) || now < s.avoidUntil[l] {
 		return nil

@@ -173,15 +173,16 @@ func (l *leader) cut() *proposal {
 	requests = l.appendLives(requests)
 	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
-	for _, n := range l.dispatcher.TakeNarrows() {
-		requests = append(requests, request{command: &wire.Command{Op: &wire.Command_Narrow{Narrow: n}}})
-	}
 	requests = l.appendGrants(requests)
-	if len(requests) == 0 && !l.owesEntry && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+	for _, decision := range l.dispatcher.TakeDecisions() {
+		requests = append(requests, request{command: decision})
+	}
+	if len(requests) == 0 && !l.owesEntry && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
 	}
 	l.cutAt, l.owesEntry = l.now, false
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
+	l.dispatcher.StampAge(entry)
 	requests = l.appendExpiries(requests, entry.GetTimeMs())
 	entry.Commands = make([]*wire.Command, len(requests))
 	for i, r := range requests {
@@ -218,7 +219,7 @@ func (l *leader) appendGrants(requests []request) []request {
 			grant = l.dispatcher.Plan(claim, n)
 		}
 		if grant == nil {
-			l.answer(r, l.dispatcher.NoJob(claim))
+			l.answer(r, l.dispatcher.NoJob())
 			continue
 		}
 		if grant.GetJob() == 0 {
@@ -272,9 +273,7 @@ func (l *leader) applyNext() {
 
 func (l *leader) settle(p *proposal) {
 	for _, cmd := range p.entry.GetCommands() {
-		if grant := cmd.GetGrant(); grant != nil {
-			l.dispatcher.Settle(grant)
-		}
+		l.dispatcher.Settle(cmd)
 	}
 }
 

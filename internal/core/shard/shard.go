@@ -136,7 +136,9 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		for _, offer := range s.leader.doors[0].offered {
-			status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())
+			if !offer.GetNeedsCuts() {
+				status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())
+			}
 		}
 	}
 	return status

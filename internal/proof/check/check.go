@@ -86,6 +86,7 @@ type Checker struct {
 	removals    []removal
 	inventories []inventory
 	faults      []fault
+	jumps       []stamp
 	idle        []idlePoll
 	imports     []*lease
 	blocks      []*lease

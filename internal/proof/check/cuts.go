@@ -93,7 +93,7 @@ func (p *replay) assumeCut(f *file) bool {
 		}
 	}
 	alone := slices.ContainsFunc(p.table.cuts, func(k *cut) bool { return k.cells == nil && k.covers(f) })
-	p.drop(f, alone)
+	p.drop(f)
 	if !alone && f.highest != 0 {
 		if older := p.survivor(f.place.cell, 1, min(f.highest, f.place.position), func(g *file) bool { return g.place.exact && g.highest <= f.highest }); older != nil {
 			p.violate(3, "cell dropped in part", by(p.by), "%v is gone, and %v, which is no newer, is not", f, older)
@@ -102,16 +102,12 @@ func (p *replay) assumeCut(f *file) bool {
 	return true
 }
 
-// drop takes a file and its rows out of the model, alone or with the rest of its cell.
-func (p *replay) drop(f *file, alone bool) {
+// drop takes a file and its rows out of the model.
+func (p *replay) drop(f *file) {
 	f.leave()
 	f.dropped, f.place.cell.recount = true, true
 	p.verified("runs dropped")
-	if alone {
-		f.lose(f.keyRange)
-	} else {
-		f.loseAll()
-	}
+	f.lose(f.keyRange)
 }
 
 // lose marks as gone the ingested rows, of some keys, that went into a file.
@@ -123,17 +119,6 @@ func (f *file) lose(keys keyRange) {
 	f.lost = append(f.lost, keys)
 	for _, input := range f.maker.inputs {
 		input.lose(keys)
-	}
-}
-
-// loseAll is lose for every key. It spares a large cell the work of following each range.
-func (f *file) loseAll() {
-	if f.hasLost(f.keyRange) {
-		return
-	}
-	f.lost = []keyRange{f.keyRange}
-	for _, input := range f.maker.inputs {
-		input.loseAll()
 	}
 }
 

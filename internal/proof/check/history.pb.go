@@ -814,8 +814,12 @@ func (x *Row) GetTombstone() bool {
 
 // Every object in the store, once the load has stopped and the collector has had its time.
 type Inventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Paths []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Before each table's last listing, it had been quiet for its time beside idle workers, with nothing paused or quarantined.
+	Settled bool `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	// Some of those workers honoured cut keys.
+	Cutting       bool `protobuf:"varint,3,opt,name=cutting,proto3" json:"cutting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +859,20 @@ func (x *Inventory) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Inventory) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Inventory) GetCutting() bool {
+	if x != nil {
+		return x.Cutting
+	}
+	return false
 }
 
 // A fault that lasted from sent_ns to received_ns, or to the end of the history if that is 0.
@@ -985,9 +1003,11 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x1c\n" +
-	"\ttombstone\x18\x03 \x01(\bR\ttombstone\"!\n" +
+	"\ttombstone\x18\x03 \x01(\bR\ttombstone\"U\n" +
 	"\tInventory\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x9d\x01\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\bR\asettled\x12\x18\n" +
+	"\acutting\x18\x03 \x01(\bR\acutting\"\x9d\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12*\n" +

@@ -10,7 +10,10 @@ import (
 // takes the last change that can have done so under any of them. That errs on the late side, and so blames no
 // planner that is on time.
 
-const defaultQuiet = 10 * time.Minute
+const (
+	defaultQuiet = 10 * time.Minute
+	defaultPurge = 24 * time.Hour
+)
 
 // A moment is a change to a table, or the end of a wait that began with one.
 type moment struct {
@@ -38,15 +41,13 @@ func (c *Checker) readySince(l *lease) moment {
 		ready.notBefore(input.maker.acknowledged, input.maker.acknowledged.received)
 	}
 	cell, granted := l.inputs[0].place.cell, l.granted.received
-	if !l.isFullBlock(cell) && len(l.table.cuts) == 0 || l.table.spec.GetPolicy().GetQuietMs() != 0 && len(l.table.cuts) > 0 {
-		return unknown // The planner still counts quiet from a cell's last merge.
-	}
-	// A job that did not wait for quiet, and is no part, can have waited only for what is older than it or inside it.
+	// A plain job with no other cause can have waited only for what is older than it or inside it.
 	upTo := l.inputRuns[len(l.inputRuns)-1].position
-	if quiet := l.table.quietSince(cell, granted); quiet.at > ready.at && !l.isFullBlock(cell) {
-		ready, upTo = quiet, ^uint64(0)
-	} else if l.isPart() {
-		upTo = ^uint64(0)
+	for _, other := range c.otherCauses(l, cell) {
+		if other.at > ready.at || l.isPart() {
+			ready.notBefore(other.cause, other.at)
+			upTo = ^uint64(0)
+		}
 	}
 	for _, other := range l.table.attempts[cell.key] {
 		if other != l && other.inputRuns[0].position <= upTo {
@@ -61,13 +62,56 @@ func (c *Checker) readySince(l *lease) moment {
 	return ready
 }
 
+// otherCauses returns what may have brought a job on, besides the arrival of its own inputs.
+func (c *Checker) otherCauses(l *lease, in *cell) []moment {
+	t, granted := l.table, l.granted.received
+	if l.isFullBlock(in) {
+		return nil
+	}
+	causes := []moment{c.quietSince(t, in, granted)}
+	// A merge may be brought on by a run that is in another of its parts, or in none.
+	if l.isPart() {
+		began := granted
+		for _, other := range t.attempts[in.key] {
+			if other.merge == l.merge {
+				began = min(began, other.granted.received)
+			}
+		}
+		causes = append(causes, in.lastIngest(began))
+	}
+	// A table with too many runs merges them without waiting for quiet, in every cell.
+	if limit := t.spec.GetPolicy().GetMaxBacklogRuns(); limit != 0 && limit < t.ingestedRuns() {
+		for _, cell := range t.cellOrder {
+			causes = append(causes, cell.lastIngest(granted))
+		}
+	}
+	return causes
+}
+
+func (t *table) ingestedRuns() (runs uint64) {
+	for _, cell := range t.cellOrder {
+		runs += uint64(len(cell.ingested))
+	}
+	return runs
+}
+
+// lastIngest returns the last ingest into a cell that can have committed before a time.
+func (c *cell) lastIngest(before time.Duration) (last moment) {
+	for _, a := range c.ingested {
+		if a.lease.result.first.sent < before {
+			last.notBefore(a.lease.acknowledged, a.lease.acknowledged.received)
+		}
+	}
+	return last
+}
+
 // follows reports whether another attempt was granted before this one.
 func (l *lease) follows(other *lease) bool { return other.token.counter < l.token.counter }
 
 // mayBePurge reports whether a job may have waited for its tombstones to grow old.
 func (l *lease) mayBePurge() bool {
 	period := millis(l.table.spec.GetPolicy().GetPurgeMs())
-	return l.mayDropTombstones && l.table.newestWins() && period != 0 && period/2 < l.granted.received
+	return (l.mayDropTombstones || l.isPart()) && l.table.newestWins() && period != 0 && period < defaultPurge
 }
 
 // endOf returns by when an attempt had freed or replaced its inputs, if it can have done so before a time.
@@ -88,15 +132,21 @@ func (c *Checker) endOf(l *lease, before time.Duration) moment {
 }
 
 // quietSince returns the last moment before a time at which a cell may have become quiet.
-func (t *table) quietSince(c *cell, before time.Duration) (last moment) {
+func (c *Checker) quietSince(t *table, in *cell, before time.Duration) (last moment) {
 	quiet := cmp.Or(millis(t.spec.GetPolicy().GetQuietMs()), defaultQuiet)
-	for i, a := range c.ingested {
+	for i, a := range in.ingested {
 		from := a.lease.result.first.sent + quiet - rounding
+		// No cap holds for the clock that ages runs, so any jump may end the wait.
+		for _, jump := range c.jumps {
+			if a.lease.result.first.sent <= jump.received {
+				from = min(from, jump.sent)
+			}
+		}
 		if from > before {
 			continue
 		}
 		// An ingest that surely came in between began the wait again.
-		later := c.ingested[i+1 : min(i+4, len(c.ingested))]
+		later := in.ingested[i+1 : min(i+4, len(in.ingested))]
 		if !slices.ContainsFunc(later, func(b *arrival) bool { return a.before(b) && b.lease.acknowledged.received < from }) {
 			last.notBefore(a.lease.acknowledged, a.lease.acknowledged.received+quiet)
 		}

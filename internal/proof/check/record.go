@@ -90,9 +90,12 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Object:
 		c.addObject(at, what.Object)
 	case *Event_Inventory:
-		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths()})
+		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths(), what.Inventory.GetSettled(), what.Inventory.GetCutting()})
 	case *Event_Fault:
 		c.faults = append(c.faults, fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard})
+		if what.Fault.GetJumpNs() > 0 {
+			c.jumps = append(c.jumps, at)
+		}
 		if what.Fault.GetEffect() == Effect_EFFECT_OVERRIDE {
 			c.overridden = min(c.overridden, at.sent)
 		}

@@ -35,7 +35,8 @@ type removal struct {
 
 type inventory struct {
 	stamp
-	paths []string
+	paths            []string
+	settled, cutting bool
 }
 
 // A need is a listing's claim on its files.
@@ -118,6 +119,7 @@ func (c *Checker) checkStore() {
 	}
 	for _, inv := range c.inventories {
 		c.checkInventory(inv)
+		c.checkConverged(inv)
 	}
 }
 

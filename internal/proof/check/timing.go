@@ -198,7 +198,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		if neighbour != nil && promise == 9 {
 			c.violateBound(13, "held up by another table", wait, by(cause, neighbour.stamp), "a job of %v started late while those of %v failed", l.table, neighbour.table)
 		}
-		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "a job of %v was due at %v, and had not started by %v although a slot was idle", l.table, due, bound)
+		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "job %d of %v was due at %v, and had not started by %v although a slot was idle", l.job, l.table, due, bound)
 	}
 }
 

@@ -152,7 +152,7 @@ func (c *config) fillIn() {
 	}
 	c.name = cmp.Or(c.name, "lab-"+strings.ToLower(rand.Text()[:8]))
 	c.writers = cmp.Or(c.writers, 2*c.slots)
-	c.runsPerIngest = min(cmp.Or(c.runsPerIngest, c.runsPerJob()), c.runsPerJob())
+	c.runsPerIngest = min(cmp.Or(c.runsPerIngest, c.fanIn), c.fanIn)
 	c.connections = min(c.connections, c.slots)
 }
 
@@ -178,15 +178,7 @@ func (c *config) check() error {
 	return nil
 }
 
-// overwrites is true if jobs land in the cells of a table that is already full, and keep its size steady.
+// overwrites is true if jobs land in the cells of a table that is already full, and leave one run each.
 func (c *config) overwrites() bool { return c.files > 0 }
-
-// runsPerJob is how many new runs make one more job possible.
-func (c *config) runsPerJob() int {
-	if c.overwrites() {
-		return c.fanIn - 1
-	}
-	return c.fanIn
-}
 
 func (c *config) workers() int { return cmp.Or(c.workerProcesses, c.connections) }

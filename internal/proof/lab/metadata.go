@@ -125,8 +125,8 @@ func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
 // inIngests splits a job's runs into ingests, and sends one after another. If the first is late, so are the rest.
 func (b *bench) inIngests(due time.Time, send func(first, n int, due time.Time) error) error {
 	late := time.Since(due)
-	for first := 0; first < b.runsPerJob(); first += b.runsPerIngest {
-		if err := send(first, min(b.runsPerIngest, b.runsPerJob()-first), due); err != nil {
+	for first := 0; first < b.fanIn; first += b.runsPerIngest {
+		if err := send(first, min(b.runsPerIngest, b.fanIn-first), due); err != nil {
 			return err
 		}
 		b.tally.ingest.add(time.Since(due))

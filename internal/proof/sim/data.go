@@ -17,6 +17,8 @@ type keyShape struct {
 	rising bool
 }
 
+const longestQuiet = 1500 * ms
+
 // With so few keys, runs overwrite and delete each other's all the time.
 var crowdedKeys = keyShape{keys: 12, span: 12, maxRows: 3}
 
@@ -27,7 +29,7 @@ func (w *world) drawKeyShape() keyShape {
 
 func (w *world) drawPolicy(inParts bool) *tampv1.Policy {
 	policy := &tampv1.Policy{
-		FanIn: pick[uint32](w, 2, 3, 4, 10), QuietMs: pick[uint64](w, 300, 1500), PurgeMs: pick[uint64](w, 0, 0, 3000),
+		FanIn: pick[uint32](w, 2, 3, 4, 10), QuietMs: uint64(pick(w, 300*ms, longestQuiet).Milliseconds()), PurgeMs: pick[uint64](w, 0, 0, 3000),
 		FullRunBytes: pick[uint64](w, 0, 0, 30) * rowBytes, TargetFileBytes: pick[uint64](w, 0, 0, 13) * rowBytes,
 		MaxBacklogRuns: pick[uint64](w, 0, 0, 12),
 	}
@@ -37,6 +39,8 @@ func (w *world) drawPolicy(inParts bool) *tampv1.Policy {
 	}
 	if w.oneIn(8) {
 		policy.FanIn, policy.MaxBacklogRuns = 2+w.Uint32N(99), 0
+		// Each ingest may bring that many runs, and tiny files would make thousands of parts of them.
+		policy.TargetFileBytes, policy.FullRunBytes = 4*policy.GetTargetFileBytes(), 4*policy.GetFullRunBytes()
 	}
 	return policy
 }

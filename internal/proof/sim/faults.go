@@ -21,6 +21,8 @@ type weather struct {
 	traps map[string]func(*node)
 	// operating counts the operator's unfinished tasks.
 	operating int
+	// changedAt is when a result was last sent.
+	changedAt time.Duration
 	// The faults end, then an ingest commits, then writers and readers stop.
 	healed, ingested, drained bool
 }

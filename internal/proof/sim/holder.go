@@ -66,6 +66,9 @@ func (w *world) misbehaves() bool { return !w.weather.healed && w.oneIn(w.plan.m
 // work takes a holder's time. A zombie stops renewing, and goes on long after its lease has run out.
 func (h *holder) work(then func()) {
 	d := h.between(0, 60*ms)
+	if h.weather.drained {
+		d /= 10
+	}
 	if h.lease.GetJob().GetAttempt() > 1 && !h.weather.healed && h.oneIn(2) {
 		// A zombie's result should find the next attempt still open.
 		d = h.between(0, h.plan.lease())
@@ -97,7 +100,7 @@ func (c *client) send(request *tampv1.CommitRequest, done func(*tampv1.Verdict))
 
 // commit sends a sound result, at times among bad ones and repeats.
 func (h *holder) commit(request *tampv1.CommitRequest, done func(tampv1.VerdictKind)) {
-	request.Token = h.lease.GetToken()
+	request.Token, h.weather.changedAt = h.lease.GetToken(), h.now
 	ignore := func(*tampv1.Verdict) {}
 	if h.misbehaves() {
 		h.send(h.spoil(request), ignore)

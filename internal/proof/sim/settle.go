@@ -81,7 +81,7 @@ func (w *world) settle() {
 	if w.err != nil {
 		return
 	}
-	w.record(&check.Event{SentNs: int64(w.now), What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: w.store.paths()}}})
+	w.record(&check.Event{SentNs: int64(w.now), What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: w.store.paths(), Settled: true, Cutting: w.plan.cutting}}})
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
 			h.inspectCatalog()
@@ -141,6 +141,32 @@ func (w *world) leftovers() []string {
 	})
 }
 
+// unrested names a table that still has something to wait for: its quiet time, or the purge of its tombstones.
+func (w *world) unrested() string {
+	if w.now < w.weather.changedAt+longestQuiet+time.Second {
+		return "a table has not been quiet for long"
+	}
+	for _, spec := range w.plan.tables {
+		policy := spec.GetPolicy()
+		// Without cuts, nothing merges a full run or drops the tombstones above it.
+		if policy.GetPurgeMs() == 0 || policy.GetFullRunBytes() != 0 && !w.plan.cutting {
+			continue
+		}
+		w.reach("checked: purges")
+		runs := w.peekRuns(spec)
+		for i, run := range runs {
+			oldest := i == 0 || run.GetPartition() != runs[i-1].GetPartition() || run.GetWindow() != runs[i-1].GetWindow()
+			for _, f := range run.GetFiles() {
+				// Tombstones in a cell's oldest run hide nothing, so they must go only if they are declared.
+				if o := w.store.objects[f.GetPath()]; o != nil && (!oldest || f.Tombstones != nil) && slices.ContainsFunc(o.rows, (*check.Row).GetTombstone) {
+					return fmt.Sprintf("promise 14: %s still has a tombstone", f.GetPath())
+				}
+			}
+		}
+	}
+	return ""
+}
+
 // unfinished names something that the cluster still has to do, or returns "".
 func (w *world) unfinished() string {
 	if w.weather.operating > 0 {
@@ -167,6 +193,9 @@ func (w *world) unfinished() string {
 				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
 			}
 		}
+	}
+	if what := w.unrested(); what != "" {
+		return what
 	}
 	if left := w.leftovers(); len(left) > 0 {
 		return fmt.Sprintf("the store holds %d objects too many, such as %s", len(left), left[0])

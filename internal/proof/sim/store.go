@@ -155,7 +155,12 @@ func (u *upload) put(then func()) {
 		u.noteChange(path, nil)
 		u.recordAccess(u.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)
 	}
-	u.after(u.between(0, pick(u.world, 10*ms, 10*ms, 300*ms)), func() {
+	longest := pick(u.world, 10*ms, 10*ms, 300*ms)
+	// The time allowed for settling is for the cluster, and not for a few slow workers with thousands of parts.
+	if u.weather.drained {
+		longest = 2 * ms
+	}
+	u.after(u.between(0, longest), func() {
 		if !u.ended() {
 			then()
 		}

@@ -422,16 +422,16 @@ func (x *Lease) GetStore() *Store {
 	return nil
 }
 
-// Reserved runs of one cell, to be replaced by one run.
+// Reserved files of one cell, to be replaced by key-disjoint files.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the table.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// From 1.
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Oldest first.
+	// Oldest first. In a part of a large merge, each run has only the files that are in this part.
 	Inputs []*Run `protobuf:"bytes,3,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	// True if the job holds its cell's oldest run.
+	// True if no older file of the cell has any of the job's keys.
 	MayDropTombstones bool `protobuf:"varint,4,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
 	// Rising. No output may hold both a key below one of these and a key at or above it.
 	// Only a poll with honours_cuts is given a job that has any.

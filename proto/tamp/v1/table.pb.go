@@ -75,7 +75,7 @@ type RunState int32
 const (
 	RunState_RUN_STATE_UNSPECIFIED RunState = 0
 	RunState_RUN_STATE_FREE        RunState = 1
-	// Too large to be an input.
+	// Too large for an ordinary job. It is merged only in parts.
 	RunState_RUN_STATE_FULL    RunState = 2
 	RunState_RUN_STATE_MERGING RunState = 3
 	// Its job is between attempts.
@@ -133,13 +133,14 @@ func (RunState) EnumDescriptor() ([]byte, []int) {
 // When a table's runs are merged. A zero field takes its default.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Runs in a job. Default 10.
+	// How many runs merge into one at each tier. Default 10.
 	FanIn uint32 `protobuf:"varint,1,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
-	// A run of this size or more is left alone. Default 1 GiB.
+	// A larger merge is done in parts of about this size. A run of this size or more is merged only by workers
+	// that honour cut keys. Default 1 GiB.
 	FullRunBytes uint64 `protobuf:"varint,2,opt,name=full_run_bytes,json=fullRunBytes,proto3" json:"full_run_bytes,omitempty"`
 	// Workers start a new output file at this size. Default 128 MiB.
 	TargetFileBytes uint64 `protobuf:"varint,3,opt,name=target_file_bytes,json=targetFileBytes,proto3" json:"target_file_bytes,omitempty"`
-	// Fewer or dissimilar runs are merged once they have rested this long. Default 10 minutes.
+	// A cell that has had no ingest for this long merges without waiting for more runs. Default 10 minutes.
 	QuietMs uint64 `protobuf:"varint,4,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// Ingest leases are refused while the backlog is above this. Default 250,000.
 	MaxBacklogRuns uint64 `protobuf:"varint,5,opt,name=max_backlog_runs,json=maxBacklogRuns,proto3" json:"max_backlog_runs,omitempty"`
@@ -148,9 +149,11 @@ type Policy struct {
 	// When slots are scarce, tables share them by time, in proportion to this. At most 1,000. Default 1.
 	Weight uint32 `protobuf:"varint,70,opt,name=weight,proto3" json:"weight,omitempty"`
 	// A row under a tombstone leaves the table's files within this time. Default 24 hours.
-	PurgeMs       uint64 `protobuf:"varint,71,opt,name=purge_ms,json=purgeMs,proto3" json:"purge_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PurgeMs uint64 `protobuf:"varint,71,opt,name=purge_ms,json=purgeMs,proto3" json:"purge_ms,omitempty"`
+	// Ingest leases are refused while the new runs that wait only for a slot hold more than this. Default 256 GiB.
+	MaxBacklogBytes uint64 `protobuf:"varint,72,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -235,6 +238,13 @@ func (x *Policy) GetWeight() uint32 {
 func (x *Policy) GetPurgeMs() uint64 {
 	if x != nil {
 		return x.PurgeMs
+	}
+	return 0
+}
+
+func (x *Policy) GetMaxBacklogBytes() uint64 {
+	if x != nil {
+		return x.MaxBacklogBytes
 	}
 	return 0
 }
@@ -340,7 +350,7 @@ type Table struct {
 	Runs    uint64 `protobuf:"varint,5,opt,name=runs,proto3" json:"runs,omitempty"`
 	Bytes   uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Rows    uint64 `protobuf:"varint,7,opt,name=rows,proto3" json:"rows,omitempty"`
-	// Runs that merging can still remove.
+	// About how many runs merging will still remove. It is 0 for a table at rest.
 	BacklogRuns uint64 `protobuf:"varint,8,opt,name=backlog_runs,json=backlogRuns,proto3" json:"backlog_runs,omitempty"`
 	// Replaced files that are not yet deleted.
 	GarbageFiles uint64 `protobuf:"varint,9,opt,name=garbage_files,json=garbageFiles,proto3" json:"garbage_files,omitempty"`
@@ -756,7 +766,9 @@ type File struct {
 	// Like digest, but of a row hash that can be computed column by column. A file may have either or both.
 	ColumnDigest *uint64 `protobuf:"fixed64,9,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
 	// How many of the rows are tombstones. A file that does not say is taken to have some.
-	Tombstones    *uint64 `protobuf:"varint,10,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
+	Tombstones *uint64 `protobuf:"varint,10,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
+	// Set by Tamp, in a listing, where this file's build is not its run's.
+	Build         *string `protobuf:"bytes,11,opt,name=build,proto3,oneof" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +871,13 @@ func (x *File) GetTombstones() uint64 {
 		return *x.Tombstones
 	}
 	return 0
+}
+
+func (x *File) GetBuild() string {
+	if x != nil && x.Build != nil {
+		return *x.Build
+	}
+	return ""
 }
 
 // Key-disjoint files at one position in a cell's order.
@@ -1164,7 +1183,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\x9f\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\xcb\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1175,7 +1194,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	" \x01(\bH\x00R\n" +
 	"ownPlanner\x88\x01\x01\x12\x16\n" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
-	"\bpurge_ms\x18G \x01(\x04R\apurgeMsB\x0e\n" +
+	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
+	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
 	"\f_own_planner\"\xd8\x01\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1226,7 +1246,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
-	"\v_max_window\"\xd0\x02\n" +
+	"\v_max_window\"\xf5\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -1240,11 +1260,13 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\n" +
 	" \x01(\x04H\x03R\n" +
-	"tombstones\x88\x01\x01B\t\n" +
+	"tombstones\x88\x01\x01\x12\x19\n" +
+	"\x05build\x18\v \x01(\tH\x04R\x05build\x88\x01\x01B\t\n" +
 	"\a_digestB\v\n" +
 	"\t_checksumB\x10\n" +
 	"\x0e_column_digestB\r\n" +
-	"\v_tombstones\"\x92\x01\n" +
+	"\v_tombstonesB\b\n" +
+	"\x06_build\"\x92\x01\n" +
 	"\x03Run\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +

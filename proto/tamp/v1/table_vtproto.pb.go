@@ -49,6 +49,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBacklogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBacklogBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.PurgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeMs))
 		i--
@@ -547,6 +554,13 @@ func (m *File) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Build != nil {
+		i -= len(*m.Build)
+		copy(dAtA[i:], *m.Build)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Build)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Tombstones != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Tombstones))
 		i--
@@ -905,6 +919,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.PurgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeMs))
 	}
+	if m.MaxBacklogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBacklogBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1115,6 +1132,10 @@ func (m *File) SizeVT() (n int) {
 	}
 	if m.Tombstones != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Tombstones))
+	}
+	if m.Build != nil {
+		l = len(*m.Build)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1409,6 +1430,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBacklogBytes", wireType)
+			}
+			m.MaxBacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBacklogBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2766,6 +2806,39 @@ func (m *File) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tombstones = &v
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Build = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

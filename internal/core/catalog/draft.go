@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"slices"
+	"sort"
+)
+
+// Moves stop where a run would pass these, so that one import can always take it.
+const (
+	maxRunFiles       = maxCommitFiles
+	maxRunPackedBytes = MaxCommandBytes * 5 / 8
+)
+
+// A draft is a run of a merge, unpacked so that its files can change.
+type draft struct {
+	Place
+	facts       Facts
+	files       []file
+	packedBytes int
+}
+
+func (m *Merge) drafts() []draft {
+	runs := m.Runs()
+	drafts := make([]draft, len(runs))
+	for i := range runs {
+		facts := runs[i].Facts()
+		drafts[i] = draft{runs[i].Place, facts, runs[i].appendFiles(make([]file, 0, facts.Files)), runs[i].PackedBytes()}
+	}
+	return drafts
+}
+
+// overlapping returns the range of the files that have a key between two keys, both included.
+func (d *draft) overlapping(minKey, maxKey string) (first, end int) {
+	first = sort.Search(len(d.files), func(i int) bool { return d.files[i].maxKey >= minKey })
+	end = sort.Search(len(d.files), func(i int) bool { return d.files[i].minKey > maxKey })
+	return first, max(first, end)
+}
+
+func (d *draft) remove(minKey, maxKey string) {
+	first, end := d.overlapping(minKey, maxKey)
+	d.files = slices.Delete(d.files, first, end)
+}
+
+// insert adds files that all belong between the same two of the draft's.
+func (d *draft) insert(files []file) {
+	if len(files) > 0 {
+		at, _ := d.overlapping(files[0].minKey, files[0].minKey)
+		d.files = slices.Insert(d.files, at, files...)
+	}
+}
+
+// Joinable reports whether two runs are small enough in metadata to become one by a move.
+func Joinable(older, newer *Run) bool {
+	return fitOneRun(int(older.Facts().Files+newer.Facts().Files), older.PackedBytes()+newer.PackedBytes())
+}
+
+func fitOneRun(files, packedBytes int) bool {
+	return files <= maxRunFiles && packedBytes <= maxRunPackedBytes
+}
+
+// absorb moves all files of the next run into this one, and reports whether it could.
+func (d *draft) absorb(next *draft) bool {
+	if !fitOneRun(len(d.files)+len(next.files), d.packedBytes+next.packedBytes) {
+		return false
+	}
+	joined := make([]file, 0, len(d.files)+len(next.files))
+	for a, b := d.files, next.files; len(a)+len(b) > 0; {
+		if len(a) == 0 || (len(b) > 0 && b[0].minKey < a[0].minKey) {
+			a, b = b, a
+		}
+		if len(joined) > 0 && joined[len(joined)-1].maxKey >= a[0].minKey {
+			return false
+		}
+		joined, a = append(joined, a[0]), a[1:]
+	}
+	d.facts.takeRows(next.facts)
+	d.files, d.packedBytes, next.files = joined, d.packedBytes+next.packedBytes, nil
+	return true
+}
+
+// saveDrafts replaces a merge's runs. One that has no files left gives its numbers to the run before it,
+// so that the cell goes on counting from where it was.
+func (c *Catalog) saveDrafts(m *Merge, drafts []draft) {
+	var kept []*draft
+	for i := range drafts {
+		if d := &drafts[i]; len(d.files) > 0 {
+			kept = append(kept, d)
+		} else if len(kept) > 0 {
+			kept[len(kept)-1].facts.takePlace(d.facts)
+		}
+	}
+	var packed []byte
+	for _, d := range kept {
+		packed = m.Table.appendLive(packed, d.Place, d.facts, d.files)
+	}
+	c.replaceRuns(m.Table, m.Span(), packed)
+}

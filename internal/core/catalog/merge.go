@@ -1,0 +1,260 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A Merge holds adjacent runs of a cell while rounds of jobs, its parts, turn them into one. It is for runs that
+// are too large for one job, or that have files which need no rewriting.
+//
+// There are two kinds of part, and neither changes what a reader sees:
+//
+//   - A part in place rewrites one file within its own run, and drops no tombstone. Its outputs lie in the file's
+//     key range, so the run stays key-disjoint.
+//   - A pack takes every file of the merge in a key range that none of them straddles. It so holds all of the
+//     merge's rows for those keys, and its outputs may join the merge's oldest run. If that is the cell's oldest,
+//     nothing is left for a tombstone to hide.
+//
+// A round's parts share no file, and one round ends before the next begins. At the end, each run that overlaps
+// nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
+// a valid listing, so a merge can be given up at any time.
+type Merge struct {
+	Table *Table
+	saved *wire.SavedMerge
+	jobs  []*Job // The parts of this round that have not committed, by rising id.
+}
+
+// ID returns the merge's id, which is from the same series as those of jobs. It is 0 for nil.
+func (m *Merge) ID() uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.saved.GetId()
+}
+
+// State returns the merge's record. It must not be changed.
+func (m *Merge) State() *wire.SavedMerge { return m.saved }
+
+// Span returns the positions that the merge holds.
+func (m *Merge) Span() Span {
+	positions := m.saved.GetPositions()
+	return Span{Cell{m.saved.GetPartition(), m.saved.GetWindow()}, positions[0], positions[len(positions)-1]}
+}
+
+// Runs returns the merge's runs as they are now.
+func (m *Merge) Runs() []Run { return m.Table.runs.around(m.Span(), 0, nil) }
+
+// BetweenRounds reports whether the merge waits for its next step.
+func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
+
+// Merges returns the merges in parts, oldest first.
+func (c *Catalog) Merges() []*Merge { return c.merges.Values() }
+
+// Merge returns the merge with this id, or nil.
+func (c *Catalog) Merge(id uint64) *Merge {
+	m, _ := c.merges.Get(id)
+	return m
+}
+
+// startMerge returns nil unless the runs at the positions are live, unreserved and adjacent.
+func (c *Catalog) startMerge(t *Table, cell Cell, positions []uint64, first *wire.MergeRound) *Merge {
+	if len(positions) == 0 {
+		return nil
+	}
+	s := Span{cell, positions[0], positions[len(positions)-1]}
+	runs := t.runs.around(s, 1, nil)
+	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
+	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })
+	if !slices.EqualFunc(runs, positions, func(run Run, position uint64) bool { return run.Position == position && !t.reserved.Has(position) }) {
+		return nil
+	}
+	c.lastJob++
+	saved := &wire.SavedMerge{
+		Id: c.lastJob, Table: t.table, Partition: cell.Partition, Window: cell.Window, Positions: positions,
+		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
+		Purge: first.GetPurge(), MayCut: first.GetMayCut(),
+	}
+	for i := range runs {
+		saved.Bytes += runs[i].Bytes
+	}
+	return c.addMerge(t, saved)
+}
+
+func (c *Catalog) addMerge(t *Table, saved *wire.SavedMerge) *Merge {
+	m := &Merge{Table: t, saved: saved}
+	c.merges.Set(m.ID(), m)
+	t.merges = append(t.merges, m)
+	c.hold(t, saved.GetPositions())
+	return m
+}
+
+// grantFirstPart starts a merge, and returns the part that the grant is for. The others wait.
+func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
+	m := c.startMerge(t, cell, g.GetPositions(), g.GetRound())
+	if m == nil || !c.startRound(m, g.GetRound()) {
+		return nil
+	}
+	for _, j := range m.jobs[1:] {
+		c.wait(j)
+	}
+	return m.jobs[0]
+}
+
+func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
+	m, t := c.Merge(step.GetMerge()), c.tables[step.GetTable()]
+	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
+		m = c.startMerge(t, Cell{step.GetPartition(), step.GetWindow()}, step.GetPositions(), step.GetRound())
+	}
+	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
+		return NoJob()
+	}
+	if c.startRound(m, step.GetRound()) {
+		for _, j := range m.jobs {
+			c.wait(j)
+		}
+	}
+	return &wire.Outcome{}
+}
+
+// startRound makes a round's jobs, and reports whether the merge goes on. A round without parts finishes it, and one
+// whose parts are not sound gives it up.
+func (c *Catalog) startRound(m *Merge, round *wire.MergeRound) bool {
+	parts := round.GetParts()
+	if len(parts) == 0 {
+		c.finishMerge(m)
+		return false
+	}
+	drafts := m.drafts()
+	for i, part := range parts {
+		if (i > 0 && !inOrder(parts[i-1], part)) || c.addPart(m, c.lastJob+1, part, drafts) == nil {
+			c.giveUp(m)
+			return false
+		}
+	}
+	m.saved.Rounds++
+	m.saved.Ending = parts[0].GetPosition() == 0
+	return true
+}
+
+// inOrder reports whether two parts are of one kind, and the second lies wholly after the first.
+func inOrder(a, b *wire.Part) bool {
+	if a.GetPosition() != b.GetPosition() {
+		return a.GetPosition() != 0 && a.GetPosition() < b.GetPosition()
+	}
+	return string(a.GetMaxKey()) < string(b.GetMinKey())
+}
+
+// addPart makes the job of a part, or returns nil if the part is not sound.
+func (c *Catalog) addPart(m *Merge, id uint64, part *wire.Part, drafts []draft) *Job {
+	j := &Job{
+		ID: id, Table: m.Table, merge: m, part: part, inputs: filesOfPart(part, drafts),
+		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
+	}
+	for run := range eachRun(j.inputs) {
+		j.positions, j.bytes = append(j.positions, run.Position), j.bytes+run.Bytes
+	}
+	if len(j.positions) == 0 {
+		return nil
+	}
+	j.spans = []Span{{m.Span().Cell, j.positions[0], j.positions[len(j.positions)-1]}}
+	m.jobs = append(m.jobs, j)
+	c.addJob(j)
+	return j
+}
+
+// filesOfPart packs the files that a part takes. It returns "" if a file straddles an end of the part's range.
+func filesOfPart(part *wire.Part, drafts []draft) string {
+	var packed []byte
+	minKey, maxKey := string(part.GetMinKey()), string(part.GetMaxKey())
+	for i := range drafts {
+		d := &drafts[i]
+		if part.GetPosition() != 0 && part.GetPosition() != d.Position {
+			continue
+		}
+		first, end := d.overlapping(minKey, maxKey)
+		if first == end {
+			continue
+		}
+		if d.files[first].minKey < minKey || d.files[end-1].maxKey > maxKey {
+			return ""
+		}
+		packed = appendPartial(packed, d.Place, d.files[first:end])
+	}
+	return string(packed)
+}
+
+// commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
+func (c *Catalog) commitPart(j *Job, outputs []file) {
+	m, drafts := j.merge, j.merge.drafts()
+	at := func(position uint64) int {
+		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
+	}
+	if at(j.output().Position) < 0 {
+		// Earlier parts emptied the merge's oldest run.
+		first := m.saved.GetFirstNumber()
+		drafts = slices.Insert(drafts, 0, draft{Place: j.output(), facts: Facts{First: first, Last: first, TombstoneMs: Never}})
+	}
+	target := &drafts[at(j.output().Position)]
+	for run := range eachRun(j.inputs) {
+		source, taken := &drafts[at(run.Position)], sumRuns(run.record)
+		source.remove(taken.minKey, taken.maxKey)
+		target.facts.takeRows(source.facts)
+	}
+	target.insert(outputs)
+	c.saveDrafts(m, drafts)
+	if m.BetweenRounds() {
+		c.observer.RoundEnded(m)
+	}
+}
+
+// finishMerge moves each run into the one before it, where no files of theirs overlap, and ends the merge.
+func (c *Catalog) finishMerge(m *Merge) {
+	drafts, moved := m.drafts(), false
+	for target, i := 0, 1; i < len(drafts); i++ {
+		if drafts[target].absorb(&drafts[i]) {
+			moved = true
+		} else {
+			target = i
+		}
+	}
+	if moved {
+		c.saveDrafts(m, drafts)
+	}
+	c.giveUp(m)
+}
+
+// giveUp ends a merge, and keeps what its parts have committed.
+func (c *Catalog) giveUp(m *Merge) {
+	for _, j := range slices.Clone(m.jobs) {
+		c.closeAttempt(j)
+		c.endJob(j)
+	}
+	t := m.Table
+	for _, position := range m.saved.GetPositions() {
+		t.reserved.Set(position, false)
+	}
+	c.merges.Delete(m.ID())
+	t.merges = slices.DeleteFunc(t.merges, func(other *Merge) bool { return other == m })
+	c.reportFreed(t, m.Span())
+}
+
+func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
+	for _, m := range c.Merges() {
+		saved = append(saved, clone(m.saved))
+	}
+	return saved
+}
+
+func (c *Catalog) loadMerges(merges []*wire.SavedMerge) error {
+	for _, saved := range merges {
+		t := c.tables[saved.GetTable()]
+		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(saved.GetPositions(), t.reserved.Has) {
+			return fmt.Errorf("merge %d holds runs that it cannot", saved.GetId())
+		}
+		c.addMerge(t, saved)
+	}
+	return nil
+}

@@ -1,0 +1,372 @@
+package dispatch
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+)
+
+// A purge that is due, and waits for a job to end, is also tried again after this.
+const retryPurgeMs = 60_000
+
+// A cell is what the leader knows of one cell that may have a merge, now or later. A cell at rest has none.
+type cell struct {
+	catalog.Cell
+	// The number of its next run, and when its last arrived.
+	nextNumber uint64
+	arrivedMs  int64
+	// No tombstone that needs a purge is older than this.
+	tombstoneMs int64
+
+	hints []hint // Oldest first.
+	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
+	spaceUntried, quietUntried bool
+	bytesSinceSpace            uint64
+
+	// It is ready while it has a place in its table's turns.
+	turn                 *list.Element
+	since                time.Duration
+	depthSlot, timerSlot int
+	wakesMs              int64
+}
+
+// A hint names a run whose blocks may have work.
+type hint struct {
+	position, number uint64
+	// The smallest block to look at.
+	size uint64
+	// What the block holds, if the hint is for a block that has just filled.
+	bytes uint64
+	since time.Duration
+}
+
+// A workload counts what waits for a slot.
+type workload struct {
+	// Blocks that have filled, and other hints, which less often lead to a job.
+	blocks, hints int
+	readyCells    int
+	jobs          int
+	// Of the blocks and of the jobs.
+	blockBytes, jobBytes int64
+}
+
+func (w *workload) add(n workload) {
+	w.blocks, w.hints, w.readyCells, w.jobs = w.blocks+n.blocks, w.hints+n.hints, w.readyCells+n.readyCells, w.jobs+n.jobs
+	w.blockBytes, w.jobBytes = w.blockBytes+n.blockBytes, w.jobBytes+n.jobBytes
+}
+
+func (w workload) negated() workload {
+	return workload{-w.blocks, -w.hints, -w.readyCells, -w.jobs, -w.blockBytes, -w.jobBytes}
+}
+
+// chances errs on the high side. An offer that is too large costs only claims that find no job.
+func (w *workload) chances() int { return max(w.blocks+w.hints, w.readyCells) + w.jobs }
+
+func (h *hint) workload() workload {
+	if h.bytes == 0 {
+		return workload{hints: 1}
+	}
+	return workload{blocks: 1, blockBytes: int64(h.bytes)}
+}
+
+func (t *table) count(n workload) {
+	t.ready.add(n)
+	t.format.ready.add(n)
+}
+
+// cells are those of one table. Its jobs go to three of the ready ones in turn, so that a backfill of
+// many cells does not starve the one that is being written: the one that has waited longest, the one that last
+// filled a block, and the one with the most hints.
+type cells struct {
+	known   map[catalog.Cell]*cell
+	turns   *list.List
+	latest  []*cell // It may also hold cells that are no longer ready.
+	deepest indexedHeap[*cell]
+	timers  indexedHeap[*cell]
+}
+
+func newCells() cells {
+	return cells{
+		known: map[catalog.Cell]*cell{}, turns: list.New(),
+		deepest: indexedHeap[*cell]{
+			less: func(a, b *cell) bool { return len(a.hints) > len(b.hints) },
+			slot: func(c *cell) *int { return &c.depthSlot },
+		},
+		timers: indexedHeap[*cell]{
+			less: func(a, b *cell) bool { return a.wakesMs < b.wakesMs },
+			slot: func(c *cell) *int { return &c.timerSlot },
+		},
+	}
+}
+
+func newTableTimers() indexedHeap[*table] {
+	return indexedHeap[*table]{
+		less: func(a, b *table) bool { return a.timers.top().wakesMs < b.timers.top().wakesMs },
+		slot: func(t *table) *int { return &t.timerSlot },
+	}
+}
+
+// planned reports whether Tamp chooses the table's merges now.
+func planned(t *catalog.Table) bool { return t.Merging() && !t.Spec().GetPolicy().GetOwnPlanner() }
+
+func (t *table) addCell(key catalog.Cell) *cell {
+	c := &cell{Cell: key.Detached(), tombstoneMs: catalog.Never}
+	t.known[c.Cell] = c
+	return c
+}
+
+// findCell returns a cell that has runs. If nothing was known of it, it may have tombstones of any age.
+func (t *table) findCell(key catalog.Cell) *cell {
+	c := t.known[key]
+	if c == nil {
+		newest, _ := t.Newest(key)
+		c = t.addCell(key)
+		c.nextNumber, c.arrivedMs = newest.Last+1, newest.ArrivedMs
+		if t.NewestWins() {
+			c.tombstoneMs = longAgoMs
+		}
+	}
+	return c
+}
+
+// Ingested implements catalog.Observer.
+func (d *Dispatcher) Ingested(of *catalog.Table, run *catalog.Run) {
+	facts := run.Facts()
+	tombstones := facts.Tombstones.NeedPurge(facts.First == 0)
+	if !planned(of) || (facts.First == 0 && !tombstones) {
+		return
+	}
+	t := d.table(of)
+	c := t.known[run.Cell]
+	if c == nil {
+		c = t.addCell(run.Cell)
+	}
+	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
+	// A timer that is too early is set again when it ends, so most ingests leave it alone.
+	if !c.quietUntried || (tombstones && c.tombstoneMs == catalog.Never) {
+		if c.quietUntried = true; tombstones {
+			c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
+		}
+		d.setTimer(t, c)
+	}
+	policy := of.Spec().GetPolicy()
+	c.bytesSinceSpace += run.Bytes
+	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && mayWasteSpace(of) {
+		c.spaceUntried = true
+		d.makeReady(t, c)
+	}
+	if fanIn := uint64(policy.GetFanIn()); c.nextNumber%fanIn == 0 {
+		// The block's other runs are taken to be like its last, which spares reading them.
+		d.addHint(t, c, hint{position: run.Position, number: facts.First, size: fanIn, bytes: run.Bytes * fanIn})
+		t.noteLatest(c)
+	}
+	if pressed(of) {
+		t.enqueue()
+	}
+}
+
+// Freed implements catalog.Observer.
+func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.Run) {
+	if !planned(of) {
+		return
+	}
+	t := d.table(of)
+	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && !around[0].Facts().Tombstones.NeedPurge(true)) {
+		if c := t.known[s.Cell]; c != nil {
+			d.forget(t, c)
+		}
+		return
+	}
+	c := t.findCell(s.Cell)
+	c.spaceUntried, c.quietUntried = true, true
+	d.makeReady(t, c)
+	// If no run is left in the span, its neighbours stand for the blocks that it was in.
+	emptied := !slices.ContainsFunc(around, func(run catalog.Run) bool { return s.Holds(run.Position) })
+	fanIn := uint64(of.Spec().GetPolicy().GetFanIn())
+	for i := range around {
+		run := &around[i]
+		if !emptied && !s.Holds(run.Position) {
+			continue
+		}
+		facts := run.Facts()
+		if i == len(around)-1 && run.Position <= s.Last {
+			c.nextNumber = facts.Last + 1
+		}
+		c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
+		d.hintOnce(t, c, hint{position: run.Position, number: facts.First, size: fanIn})
+		// A run that ends inside a later block was keeping that block's other runs waiting.
+		if size := commonBlock(facts.First, facts.Last, fanIn); size > fanIn && (facts.Last+1)%size != 0 {
+			d.hintOnce(t, c, hint{position: run.Position, number: facts.Last, size: fanIn})
+		}
+	}
+}
+
+// Reserved implements catalog.Observer.
+func (d *Dispatcher) Reserved(of *catalog.Table, positions []uint64) {
+	if t := d.tables[of.ID()]; t != nil {
+		for _, position := range positions {
+			t.tentative.Set(position, false)
+		}
+	}
+}
+
+// hintOnce adds a hint, unless its block is yet to fill or the cell's last hint is for the same block.
+func (d *Dispatcher) hintOnce(t *table, c *cell, h hint) {
+	if (h.number/h.size+1)*h.size > c.nextNumber {
+		return
+	}
+	if n := len(c.hints); n == 0 || c.hints[n-1].size != h.size || c.hints[n-1].number/h.size != h.number/h.size {
+		d.addHint(t, c, h)
+	}
+}
+
+func (d *Dispatcher) addHint(t *table, c *cell, h hint) {
+	h.since = d.now
+	c.hints = append(c.hints, h)
+	t.count(h.workload())
+	d.makeReady(t, c)
+	t.deepest.set(c)
+}
+
+// dropHint drops a ready cell's first hint.
+func (t *table) dropHint(c *cell) {
+	t.count(c.hints[0].workload().negated())
+	c.hints = c.hints[1:]
+	if len(c.hints) == 0 {
+		c.hints = nil
+		t.deepest.remove(c)
+	} else {
+		t.deepest.set(c)
+	}
+}
+
+func (d *Dispatcher) makeReady(t *table, c *cell) {
+	if c.turn == nil {
+		c.turn, c.since = t.turns.PushBack(c), d.now
+		t.count(workload{readyCells: 1})
+	}
+	t.enqueue()
+}
+
+func (t *table) makeUnready(c *cell) {
+	for len(c.hints) > 0 {
+		t.dropHint(c)
+	}
+	if c.turn != nil {
+		t.turns.Remove(c.turn)
+		c.turn = nil
+		t.count(workload{readyCells: -1})
+	}
+}
+
+func (t *table) noteLatest(c *cell) {
+	const kept = 256
+	if len(t.latest) == 2*kept {
+		t.latest = slices.Delete(t.latest, 0, kept)
+	}
+	t.latest = append(t.latest, c)
+}
+
+// served sends a cell to the back of the turns.
+func (t *table) served(c *cell) { t.turns.MoveToBack(c.turn) }
+
+// cellInTurn returns the ready cell that should have the table's next job, or nil.
+func (t *table) cellInTurn() *cell {
+	for n := len(t.latest); n > 0 && len(t.latest[n-1].hints) == 0; n-- {
+		t.latest = slices.Delete(t.latest, n-1, n)
+	}
+	switch turn := t.grants % 4; {
+	case t.turns.Len() == 0:
+		return nil
+	case turn == 1 && len(t.latest) > 0:
+		return t.latest[len(t.latest)-1]
+	case turn == 2 && t.deepest.Len() > 0:
+		return t.deepest.top()
+	}
+	return t.turns.Front().Value.(*cell)
+}
+
+// nextInCells finds the table's next new merge, and puts the cells that have none to rest.
+func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
+	for d.misses < maxMisses {
+		c := t.cellInTurn()
+		if c == nil && pressed(t.Table) {
+			// Writers wait, so no merge should.
+			if i := slices.IndexFunc(t.timers.items, func(c *cell) bool { return c.quietUntried }); i >= 0 {
+				c = t.timers.items[i]
+				d.makeReady(t, c)
+			}
+		}
+		if c == nil {
+			break
+		}
+		p := picker{Dispatcher: d, table: t, cell: c, cuts: cuts}
+		found, ok := p.pick()
+		if p.wantedCuts {
+			t.setCellAside(c.Cell)
+		}
+		if ok {
+			return found, true
+		}
+		if d.misses < maxMisses {
+			t.makeUnready(c)
+			d.setTimer(t, c)
+		}
+		d.misses++
+	}
+	return choice{}, false
+}
+
+// setTimer has a cell wake when time alone may next give it a merge. If that is never, a cell that is not ready is forgotten.
+func (d *Dispatcher) setTimer(t *table, c *cell) {
+	policy := t.Spec().GetPolicy()
+	c.wakesMs = catalog.Never
+	if c.tombstoneMs != catalog.Never {
+		c.wakesMs = purgeDueMs(policy, c.tombstoneMs)
+		if now := d.ageMs(); c.wakesMs <= now {
+			c.wakesMs = now + min(retryPurgeMs, max(1, purgePeriodMs(policy)/100))
+		}
+	}
+	if c.quietUntried {
+		c.wakesMs = min(c.wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
+	}
+	if c.wakesMs != catalog.Never {
+		t.timers.set(c)
+		d.timers.set(t)
+	} else if c.turn == nil {
+		d.forget(t, c)
+	}
+}
+
+func (d *Dispatcher) stopTimer(t *table, c *cell) {
+	switch {
+	case c.timerSlot == 0:
+	case t.timers.Len() == 1:
+		d.timers.remove(t)
+		t.timers.remove(c)
+	default:
+		t.timers.remove(c)
+		d.timers.set(t)
+	}
+}
+
+func (d *Dispatcher) forget(t *table, c *cell) {
+	t.makeUnready(c)
+	d.stopTimer(t, c)
+	delete(t.known, c.Cell)
+}
+
+func (d *Dispatcher) wakeCells() {
+	now := d.ageMs()
+	for range maxMisses {
+		t := d.timers.top()
+		if t == nil || t.timers.top().wakesMs > now {
+			return
+		}
+		c := t.timers.top()
+		d.stopTimer(t, c)
+		d.makeReady(t, c)
+	}
+}

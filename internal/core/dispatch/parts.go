@@ -1,0 +1,187 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// After this many rounds of cuts an island is merged as it is. One key's rows cannot be cut apart, and a merger
+// may ignore cut keys although it says otherwise.
+const maxCutRounds = 3
+
+// A partPlanner divides a merge into jobs. See catalog.Merge for why they are safe.
+type partPlanner struct {
+	policy *tampv1.Policy
+	// The position of the cell's oldest run if the merge may drop tombstones, and otherwise 0.
+	oldest        uint64
+	purge, mayCut bool
+}
+
+// firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
+func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
+	policy, packedBytes := t.Spec().GetPolicy(), 0
+	for i := range c.inputs {
+		packedBytes += c.inputs[i].PackedBytes()
+	}
+	if small := min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()); !c.purge && c.bytes() < small && packedBytes <= catalog.MaxJobPackedBytes {
+		return nil
+	}
+	runs := make([]catalog.Run, len(c.inputs))
+	for i := range runs {
+		runs[i] = c.inputs[i].Run
+	}
+	p := partPlanner{policy: policy, purge: c.purge, mayCut: cuts}
+	if t.NewestWins() && t.IsOldest(runs[0].Place) {
+		p.oldest = runs[0].Position
+	}
+	islands := catalog.Islands(runs)
+	parts := p.round(islands)
+	if len(parts) == 1 && parts[0].GetPosition() == 0 &&
+		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey {
+		return nil
+	}
+	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts}
+}
+
+// RoundEnded implements catalog.Observer. The next round is planned later, so that the apply stays short.
+func (d *Dispatcher) RoundEnded(m *catalog.Merge) { d.idleMerges = append(d.idleMerges, m.ID()) }
+
+// planNextRound plans the next step of some merges that are between rounds.
+func (d *Dispatcher) planNextRound() {
+	const filesPerStep = 16384
+	for files := 0; len(d.idleMerges) > 0 && files < filesPerStep; d.idleMerges = d.idleMerges[1:] {
+		m := d.catalog.Merge(d.idleMerges[0])
+		if m == nil || !m.BetweenRounds() {
+			continue
+		}
+		state := m.State()
+		round := &wire.MergeRound{Number: state.GetRounds()}
+		if !state.GetEnding() {
+			p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && state.GetRounds() < maxCutRounds}
+			if state.GetMayDropTombstones() {
+				p.oldest = m.Span().First
+			}
+			round.Parts = p.round(catalog.Islands(m.Runs()))
+		}
+		for _, run := range m.Runs() {
+			files += int(run.Facts().Files)
+		}
+		step := &wire.MergeStep{Table: m.Table.ID(), Merge: m.ID(), Round: round}
+		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
+	}
+}
+
+// round returns the cuts that are needed or, if there are none, the packs.
+func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
+	for i := range islands {
+		if p.mayCut && !p.spares(&islands[i]) {
+			parts = append(parts, p.cuts(&islands[i])...)
+		}
+	}
+	if len(parts) == 0 {
+		return p.packs(islands)
+	}
+	// Islands are in key order, and so are their files, so this leaves each run's parts in key order too.
+	slices.SortStableFunc(parts, func(a, b *wire.Part) int { return cmp.Compare(a.GetPosition(), b.GetPosition()) })
+	return parts
+}
+
+// frees reports whether rewriting an island would drop tombstones. Only a purge rewrites a file just in case.
+func (p *partPlanner) frees(island *catalog.Island) bool {
+	return p.oldest != 0 && slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool {
+		return f.Tombstones.NeedPurge(f.Position == p.oldest || !p.purge)
+	})
+}
+
+// spares reports whether the merge leaves an island's files as they are. Unless it has tombstones to free, it spares a
+// large file that is alone and, in a purge, files that overlap. A small file that is alone joins its neighbours.
+func (p *partPlanner) spares(island *catalog.Island) bool {
+	if p.frees(island) {
+		return false
+	}
+	if len(island.Files) > 1 {
+		return p.purge
+	}
+	return island.Bytes >= p.policy.GetTargetFileBytes()/2
+}
+
+// jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata.
+func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
+	return max(float64(bytes)/float64(p.policy.GetFullRunBytes()), float64(packedBytes)/(catalog.MaxJobPackedBytes/2))
+}
+
+// cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of
+// them there, since the key ranges of files are all that is known of how the keys are spread.
+func (p *partPlanner) cuts(island *catalog.Island) (parts []*wire.Part) {
+	jobs := p.jobsIn(island.Bytes, island.PackedBytes)
+	if jobs <= 2 || len(island.Files) == 1 {
+		return nil
+	}
+	counts, guide := map[uint64]int{}, island.Files[0].Position
+	for _, f := range island.Files {
+		counts[f.Position]++
+		if counts[f.Position] > counts[guide] {
+			guide = f.Position
+		}
+	}
+	if counts[guide] == 1 {
+		// No key inside the island is known. Rewriting its largest file, into several, gives some.
+		largest := slices.MaxFunc(island.Files, func(a, b catalog.FileOutline) int { return cmp.Compare(a.Bytes, b.Bytes) })
+		if largest.Bytes <= p.policy.GetTargetFileBytes() || largest.MinKey == largest.MaxKey {
+			return nil
+		}
+		return []*wire.Part{largest.InPlace(nil)}
+	}
+	var keys [][]byte
+	step, seen := max(1, int(float64(counts[guide])/jobs)), 0
+	for _, f := range island.Files {
+		if f.Position == guide {
+			if seen > 0 && seen%step == 0 {
+				keys = append(keys, []byte(f.MinKey))
+			}
+			seen++
+		}
+	}
+	for _, f := range island.Files {
+		first := sort.Search(len(keys), func(i int) bool { return string(keys[i]) > f.MinKey })
+		end := sort.Search(len(keys), func(i int) bool { return string(keys[i]) > f.MaxKey })
+		if first < end {
+			parts = append(parts, f.InPlace(keys[first:end]))
+		}
+	}
+	return parts
+}
+
+// packs gathers neighbouring islands into jobs. An island that is spared ends a pack, whose outputs would overlap it.
+func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
+	var (
+		first, packedBytes int
+		bytes              uint64
+	)
+	endBefore := func(end int) {
+		// A lone small file would come out as it went in.
+		if pack := islands[first:end]; len(pack) > 1 || (len(pack) == 1 && (len(pack[0].Files) > 1 || p.frees(&pack[0]))) {
+			parts = append(parts, catalog.PackOf(pack))
+		}
+		first, bytes, packedBytes = end, 0, 0
+	}
+	for i := range islands {
+		island := &islands[i]
+		if p.spares(island) {
+			endBefore(i)
+			first = i + 1
+			continue
+		}
+		if p.jobsIn(bytes+island.Bytes, packedBytes+island.PackedBytes) > 1 {
+			endBefore(i)
+		}
+		bytes, packedBytes = bytes+island.Bytes, packedBytes+island.PackedBytes
+	}
+	endBefore(len(islands))
+	return parts
+}

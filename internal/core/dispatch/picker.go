@@ -1,0 +1,422 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The picker chooses adjacent free runs of one cell. The first rule that gives any wins:
+//
+//  1. Space: in a newest-wins table, the oldest runs once they are large and the first is at most twice the rest.
+//  2. Tiers: a cell numbers its ingested runs, and the numbers form aligned blocks of fan-in, its square, and so on.
+//     A block merges once it is complete, whatever its bytes, so the order of commits changes nothing.
+//  3. Forced, or quiet with a quarter as much above the oldest run in a newest-wins table: everything.
+//  4. Quiet: the newest runs.
+//  5. Purge: the oldest runs, when a tombstone in them is nearly as old as the purge period.
+//
+// Rules 2 and 4 trim their choice: they leave out the oldest run while it is over twice the rest. So a byte is
+// rewritten only when its run grows by half, and a quiet cell's runs are logarithmically few.
+
+const (
+	defaultPurgeMs = 24 * 3600 * 1000
+	// The age of a tombstone that nothing is known of.
+	longAgoMs = math.MinInt64 / 2
+
+	// A merge's run should stay within these, which leave room below what one import takes.
+	maxRunFiles       = 8000
+	maxRunPackedBytes = 1 << 20
+	// A merge of more than two runs holds at most this much metadata.
+	maxMergePackedBytes = 3 << 20
+)
+
+func purgePeriodMs(p *tampv1.Policy) int64 { return int64(cmp.Or(p.GetPurgeMs(), defaultPurgeMs)) }
+
+// purgeDueMs starts a purge a tenth of its period early, so that it ends in time.
+func purgeDueMs(p *tampv1.Policy, tombstoneMs int64) int64 {
+	return tombstoneMs + purgePeriodMs(p)*9/10
+}
+
+// widest is the most runs in a merge.
+func widest(p *tampv1.Policy) int { return max(40, 4*int(p.GetFanIn())) }
+
+// pressed reports whether the table's writers are held back by its runs, so that no merge should wait for quiet.
+func pressed(t *catalog.Table) bool { return t.Backlog() > t.Spec().GetPolicy().GetMaxBacklogRuns() }
+
+// mayWasteSpace reports whether any cell of the table could be large enough for the rule of space.
+func mayWasteSpace(t *catalog.Table) bool {
+	return t.NewestWins() && t.Bytes()/2 >= t.Spec().GetPolicy().GetFullRunBytes()
+}
+
+// commonBlock returns the size of the smallest block that holds two numbers.
+func commonBlock(a, b, fanIn uint64) uint64 {
+	size := fanIn
+	for a/size != b/size {
+		size *= fanIn
+	}
+	return size
+}
+
+// A seenRun is a run as the picker sees it.
+type seenRun struct {
+	catalog.Run
+	catalog.Facts
+	// A job has it for now.
+	held bool
+	// No merge may have it, or cross it.
+	barred bool
+	// It divides its cell for the rules of tiers and of quiet, which apply on each side.
+	divides bool
+}
+
+func weightOf(runs []seenRun) (w catalog.Weight) {
+	for i := range runs {
+		w.Bytes += runs[i].Bytes
+		w.Rows += runs[i].Rows
+	}
+	return w
+}
+
+// A picker looks for one merge in one cell.
+type picker struct {
+	*Dispatcher
+	table *table
+	cell  *cell
+	// The worker honours cut keys, so full runs may be merged. Otherwise wantedCuts says whether it met any.
+	cuts, wantedCuts bool
+}
+
+func (p *picker) policy() *tampv1.Policy { return p.table.Spec().GetPolicy() }
+
+func (p *picker) see(run *catalog.Run) seenRun {
+	t, r := p.table, seenRun{Run: *run, Facts: run.Facts()}
+	r.barred = t.Quarantined(run.Position)
+	r.held = !r.barred && (t.Reserved(run.Position) || t.tentative.Has(run.Position))
+	// A run that counts in the backlog must be able to leave it, even if the policy has changed since.
+	if t.TooLarge(run.Bytes, run.PackedBytes()) && (r.Full || !pressed(t.Table)) {
+		r.barred, p.wantedCuts = r.barred || !p.cuts, p.wantedCuts || !p.cuts
+		// Merging the large runs of an old or imported table would rewrite all of it, and free nothing.
+		r.divides = r.Inherited && !t.NewestWins() && !t.Forced(run.Place)
+	}
+	if r.Full {
+		files, packedBytes := p.afterMerging(&r)
+		r.divides = r.divides || files > maxRunFiles/2 || packedBytes > maxRunPackedBytes/2
+	}
+	r.divides = r.divides || r.barred
+	return r
+}
+
+// afterMerging estimates what a run adds to a merge's metadata. Small files become fewer.
+func (p *picker) afterMerging(r *seenRun) (files, packedBytes uint64) {
+	files = min(r.Files, r.Bytes/max(1, p.policy().GetTargetFileBytes()/2)+1)
+	return files, uint64(r.PackedBytes()) * files / r.Files
+}
+
+// look reads the runs around a position. They last until the next look.
+func (p *picker) look(position uint64, margin int) []seenRun {
+	p.runs = p.table.Around(catalog.Place{Cell: p.cell.Cell, Position: position}.Span(), margin, p.runs)
+	p.view = p.view[:0]
+	for i := range p.runs {
+		p.view = append(p.view, p.see(&p.runs[i]))
+	}
+	return p.view
+}
+
+// pick returns the cell's next merge. It strikes off what it has tried in vain, so it gives the same
+// choice until that is taken. It may also stop for having missed too often.
+func (p *picker) pick() (choice, bool) {
+	c := p.cell
+	if c.spaceUntried {
+		if runs := p.space(); p.worthwhile(runs) {
+			return choice{cell: c, since: c.since, inputs: runs}, true
+		}
+		c.spaceUntried, c.bytesSinceSpace = false, 0
+	}
+	for len(c.hints) > 0 {
+		if p.misses >= maxMisses {
+			return choice{}, false
+		}
+		if runs, all := p.tiers(c.hints[0]); p.worthwhile(runs) {
+			return choice{cell: c, since: c.hints[0].since, inputs: runs, usesUpHint: all}, true
+		}
+		p.table.dropHint(c)
+		p.misses++
+	}
+	if c.quietUntried {
+		quiet := p.ageMs() >= c.arrivedMs+int64(p.policy().GetQuietMs()) || pressed(p.table.Table)
+		if runs := p.settle(quiet); runs != nil {
+			return choice{cell: c, since: c.since, inputs: runs}, true
+		}
+		c.quietUntried = !quiet
+	}
+	runs, purge := p.purge()
+	return choice{cell: c, since: c.since, inputs: runs, purge: purge}, purge || p.worthwhile(runs)
+}
+
+// worthwhile reports whether merging some runs would change anything. It would not if they are too many files
+// to join, and none of those needs rewriting.
+func (p *picker) worthwhile(runs []seenRun) bool {
+	if len(runs) < 2 {
+		return false
+	}
+	if !runs[0].Full || catalog.Joinable(&runs[0].Run, &runs[1].Run) {
+		return true
+	}
+	round := firstRound(p.table.Table, &choice{inputs: runs}, p.cuts)
+	return round == nil || len(round.GetParts()) > 0
+}
+
+// oldestFree returns the free runs at the start of the cell, as many as a merge may have, and what follows them.
+func (p *picker) oldestFree() (free, rest []seenRun) {
+	runs := p.look(0, widest(p.policy())+1)
+	n := 0
+	for n < min(len(runs), widest(p.policy())) && !runs[n].held && !runs[n].barred {
+		n++
+	}
+	n = p.fitting(slices.Values(runs[:n]))
+	return runs[:n], runs[n:]
+}
+
+// fitting returns how many of some runs, from the first, stay within the limits on a merge's metadata.
+func (p *picker) fitting(runs func(yield func(seenRun) bool)) (n int) {
+	var files, packedAfter, packedNow uint64
+	for r := range runs {
+		f, packed := p.afterMerging(&r)
+		files, packedAfter, packedNow = files+f, packedAfter+packed, packedNow+uint64(r.PackedBytes())
+		if n > 0 && (files > maxRunFiles || packedAfter > maxRunPackedBytes || (n > 1 && packedNow > maxMergePackedBytes)) {
+			break
+		}
+		n++
+	}
+	return n
+}
+
+// newest returns as many of the newest runs as a merge may have.
+func (p *picker) newest(runs []seenRun) []seenRun {
+	runs = runs[max(0, len(runs)-widest(p.policy())):]
+	n := p.fitting(func(yield func(seenRun) bool) {
+		for _, r := range slices.Backward(runs) {
+			if !yield(r) {
+				return
+			}
+		}
+	})
+	return runs[len(runs)-n:]
+}
+
+// firstOutweighs reports whether the first of some runs is over some times the rest.
+func (p *picker) firstOutweighs(runs []seenRun, times uint64) bool {
+	return p.table.Outweighs(weightOf(runs[:1]), weightOf(runs[1:]), times)
+}
+
+// trim returns the newest runs, less the oldest for as long as that is over twice the rest. It returns nil if under two remain.
+func (p *picker) trim(runs []seenRun) []seenRun {
+	for runs = p.newest(runs); len(runs) >= 2; runs = runs[1:] {
+		if !p.firstOutweighs(runs, 2) {
+			return runs
+		}
+	}
+	return nil
+}
+
+// space bounds the dead rows of a large cell. It takes the fewest runs that it can, which leaves the small ones to their
+// tiers meanwhile, but also any large ones that follow, which would soon bring on another such merge.
+func (p *picker) space() []seenRun {
+	if !mayWasteSpace(p.table.Table) {
+		return nil
+	}
+	free, _ := p.oldestFree()
+	full := p.policy().GetFullRunBytes()
+	for n := 2; n <= len(free); n++ {
+		if weightOf(free[:n]).Bytes/2 >= full && !p.firstOutweighs(free[:n], 2) {
+			for n < len(free) && free[n].Bytes >= full/2 {
+				n++
+			}
+			return free[:n]
+		}
+	}
+	return nil
+}
+
+// tiers returns a merge in the smallest complete block around a hint that has one. It also reports whether that
+// is all of a smallest block, which holds up every larger one.
+func (p *picker) tiers(h hint) (runs []seenRun, all bool) {
+	fanIn := uint64(p.policy().GetFanIn())
+	var view []seenRun
+	margin := 0
+	for size := h.size; (h.number/size+1)*size <= p.cell.nextNumber; size *= fanIn {
+		if want := int(min(size, uint64(widest(p.policy())))); want > margin {
+			view, margin = p.look(h.position, want), want
+		}
+		from := h.number / size * size
+		block := within(view, from, size)
+		whole := len(block)
+		block = p.withoutCutEnds(block, view, h.position, margin, from, size)
+		runs, held := p.inBlock(block, from, size)
+		if runs != nil {
+			return runs, size == fanIn && !slices.ContainsFunc(block, func(r seenRun) bool { return r.divides })
+		}
+		// A larger block could only find the same, unless a run divides the two.
+		if (held || len(block) < whole) && !slices.ContainsFunc(view, func(r seenRun) bool { return r.divides }) {
+			break
+		}
+	}
+	return nil, false
+}
+
+// within returns the runs that start in a block.
+func within(runs []seenRun, from, size uint64) []seenRun {
+	first := 0
+	for first < len(runs) && runs[first].First < from {
+		first++
+	}
+	end := first
+	for end < len(runs) && runs[end].First < from+size {
+		end++
+	}
+	return runs[first:end]
+}
+
+// withoutCutEnds leaves out a block's first or last stretch if it may go on beyond the view.
+func (*picker) withoutCutEnds(block, view []seenRun, position uint64, margin int, from, size uint64) []seenRun {
+	if len(block) == 0 {
+		return nil
+	}
+	first, last := &view[0], &view[len(view)-1]
+	if len(view) >= margin && view[margin-1].Position < position && first.First > from {
+		for len(block) > 0 && !block[0].divides {
+			block = block[1:]
+		}
+	}
+	if len(view) >= margin && view[len(view)-margin].Position > position && last.Last+1 < from+size {
+		for len(block) > 0 && !block[len(block)-1].divides {
+			block = block[:len(block)-1]
+		}
+	}
+	return block
+}
+
+// inBlock returns the next merge among a complete block's runs. It also reports whether a job holds any of them.
+func (p *picker) inBlock(block []seenRun, from, size uint64) (runs []seenRun, anyHeld bool) {
+	for len(block) > 0 && runs == nil {
+		end := slices.IndexFunc(block, func(r seenRun) bool { return r.divides })
+		if end < 0 {
+			end = len(block)
+		}
+		if slices.ContainsFunc(block[:end], func(r seenRun) bool { return r.held }) {
+			anyHeld = true
+		} else {
+			runs = p.innermost(block[:end], from, size)
+		}
+		block = block[min(end+1, len(block)):]
+	}
+	return runs, anyHeld
+}
+
+// innermost returns the next merge among free runs of a complete block. Its smaller blocks go first.
+func (p *picker) innermost(runs []seenRun, from, size uint64) []seenRun {
+	if len(runs) < 2 {
+		return nil
+	}
+	if inner := size / uint64(p.policy().GetFanIn()); inner > 1 {
+		for rest := runs; len(rest) > 0; {
+			at := from + (rest[0].First-from)/inner*inner
+			block := within(rest, at, inner)
+			if found := p.innermost(block, at, inner); found != nil {
+				return found
+			}
+			rest = rest[len(block):]
+		}
+	}
+	return p.trim(runs)
+}
+
+// settle applies the rules for a forced or a quiet cell to each stretch between its dividing runs. It gives up at a
+// run that a job holds, since that job's end brings the cell up again.
+func (p *picker) settle(quiet bool) []seenRun {
+	t, width := p.table, widest(p.policy())
+	forced := t.Forced(catalog.Place{Cell: p.cell.Cell})
+	if !quiet && !forced {
+		return nil
+	}
+	stretch, fromOldest := p.view[:0], true
+	defer func() { p.view = stretch }()
+	for run := range t.RunsFrom(catalog.Place{Cell: p.cell.Cell}) {
+		if run.Cell != p.cell.Cell {
+			break
+		}
+		if forced && !t.Forced(run.Place) {
+			// Runs that came after the request are left to the other rules.
+			if runs := p.newest(stretch); p.worthwhile(runs) {
+				return runs
+			}
+			if forced = false; !quiet {
+				return nil
+			}
+		}
+		r := p.see(run)
+		switch {
+		case r.held:
+			return nil
+		case r.divides:
+			if runs := p.settleStretch(stretch, forced, fromOldest); runs != nil {
+				return runs
+			}
+			stretch, fromOldest = stretch[:0], false
+		case len(stretch) == 2*width:
+			stretch, fromOldest = append(slices.Delete(stretch, 0, width), r), false
+		default:
+			stretch = append(stretch, r)
+		}
+	}
+	return p.settleStretch(stretch, forced, fromOldest)
+}
+
+func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []seenRun {
+	runs := p.newest(stretch)
+	if len(runs) < 2 {
+		return nil
+	}
+	wasteful := fromOldest && len(runs) == len(stretch) && p.table.NewestWins() && !p.firstOutweighs(runs, 4)
+	if !forced && !wasteful {
+		runs = p.trim(runs)
+	}
+	if !p.worthwhile(runs) {
+		return nil
+	}
+	return runs
+}
+
+// purge returns the oldest free runs if a tombstone in them must go. Younger ones go with it, or they would bring
+// the next purge forward. If it may lie beyond more runs than one merge can have, those are merged first.
+// It also brings the cell's time of its oldest tombstone up to date.
+func (p *picker) purge() (runs []seenRun, purge bool) {
+	c, t := p.cell, p.table
+	if c.tombstoneMs == catalog.Never || (purgeDueMs(p.policy(), c.tombstoneMs) > p.ageMs() && !t.Forced(catalog.Place{Cell: c.Cell})) {
+		return nil, false
+	}
+	free, rest := p.oldestFree()
+	oldest := int64(catalog.Never)
+	for i := range free {
+		if r := &free[i]; r.Tombstones.NeedPurge(i == 0) {
+			oldest = min(oldest, r.TombstoneMs)
+			if purgeDueMs(p.policy(), r.TombstoneMs) <= p.ageMs() || t.Forced(r.Place) {
+				return free, true
+			}
+		}
+	}
+	switch {
+	case len(rest) == 0 || rest[0].barred || (!rest[0].held && len(free) < widest(p.policy())):
+		c.tombstoneMs = oldest // No merge can reach any others.
+	case len(free) > 0:
+		// The tombstones beyond came in later ingests than these runs.
+		c.tombstoneMs = min(oldest, max(c.tombstoneMs, free[len(free)-1].ArrivedMs))
+		if !rest[0].held && purgeDueMs(p.policy(), c.tombstoneMs) <= p.ageMs() {
+			return p.trim(free), false
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,212 @@
+package dispatch
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// In these tests a file is 8 rows, and a full run 8 files, as they are by default.
+const fileRows, fullRows = 8, 64
+
+func smallEngine(t *testing.T) *engine {
+	return newEngine(newRig(t, &tampv1.Policy{TargetFileBytes: fileRows * rowBytes, FullRunBytes: fullRows * rowBytes}, "t"))
+}
+
+func (e *engine) mustHold(runs uint64) {
+	e.Helper()
+	if err := e.check(); err != nil || e.runs() != runs {
+		e.Fatalf("there are %d runs, not %d: %v", e.runs(), runs, err)
+	}
+}
+
+func TestUnevenFilesMergeByTheirCountInAnyOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, nil, "t")
+		var running []*wire.Outcome
+		for files := 0; files < 3456 || len(running) > 0; {
+			if files < 3456 && random.IntN(4) > 0 {
+				r.ingest("t", 0, 1+uint64(1000*math.Exp(2*random.NormFloat64())))
+				files++
+			} else if len(running) > 0 && (files == 3456 || random.IntN(8) == 0) {
+				i := random.IntN(len(running))
+				r.merge(running[i])
+				running = slices.Delete(running, i, i+1)
+			}
+			for job := r.start(); job != nil; job = r.start() {
+				running = append(running, job)
+			}
+		}
+		// The digits add up to 18, and a few runs may be left out as large.
+		if r.runs() < 18 || r.runs() > 22 {
+			t.Errorf("seed %d: %d runs are left", seed, r.runs())
+		}
+	}
+}
+
+func TestATrickleDoesNotRewriteALargeRun(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, 900<<20)
+	for range 96 {
+		r.ingest("t", 0, 10<<10)
+		r.drain()
+		r.SetTime(r.now + 15*time.Minute)
+		r.drain()
+	}
+	if rewrite := float64(r.rewritten) / (96 * 10 << 10); rewrite > 10 || r.runs() > 6 {
+		t.Errorf("each byte was rewritten %.1f times, and %d runs are left", rewrite, r.runs())
+	}
+}
+
+func TestLargeFilesThatOverlapNothingAreMovedAndNotRewritten(t *testing.T) {
+	e := smallEngine(t)
+	for i := range 100 {
+		e.put(keysFrom(i*fileRows, fileRows, 1), false)
+	}
+	e.finishAll()
+	if e.mustHold(1); e.rewritten != 0 {
+		t.Errorf("%d bytes were rewritten", e.rewritten)
+	}
+}
+
+func TestALateRowRewritesOnlyTheFileThatItOverlaps(t *testing.T) {
+	e := smallEngine(t)
+	e.put(keysFrom(0, 100*fileRows, 2), false)
+	e.put([]int{301}, false)
+	e.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{}})
+	e.finishAll()
+	if e.mustHold(1); e.rewritten != (fileRows+1)*rowBytes {
+		t.Errorf("%d bytes were rewritten", e.rewritten)
+	}
+}
+
+func TestDeletedRowsGoWithinThePurgePeriodAndNotLongBefore(t *testing.T) {
+	for _, uncounted := range []bool{false, true} {
+		e := smallEngine(t)
+		e.countsNoTombstones = uncounted
+		e.put(keysFrom(0, 100*fileRows, 1), false)
+		e.put(keysFrom(10*fileRows, 2*fileRows-1, 1), true)
+		e.SetTime(21 * time.Hour)
+		e.finishAll()
+		e.mustHold(2)
+		e.apply(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}) // Any entry carries the age clock.
+		e.lead()
+		e.SetTime(22 * time.Hour)
+		e.finishAll()
+		if e.mustHold(1); e.rewritten != rowBytes {
+			t.Errorf("%d bytes were written, for the one row that is left of two files", e.rewritten)
+		}
+	}
+}
+
+func TestACellWhoseKeysAreAllDeletedEmptiesByItself(t *testing.T) {
+	e := smallEngine(t)
+	e.put(keysFrom(0, 10*fullRows, 1), false)
+	e.put(keysFrom(0, 10*fullRows, 1), true)
+	e.finishAll()
+	e.mustHold(0)
+}
+
+func TestTenFullRunsMergeInBoundedParts(t *testing.T) {
+	for name, fileBytes := range map[string]uint64{"files of the target size": fileRows * rowBytes, "one file each": fullRows * rowBytes} {
+		e := smallEngine(t)
+		e.alterNow(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{TargetFileBytes: fileBytes}})
+		for run := range 10 {
+			e.put(keysFrom(7*run, fullRows, 10), false)
+		}
+		e.alterNow(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{TargetFileBytes: fileRows * rowBytes}})
+		rounds := e.finishAll()
+		if e.mustHold(1); rounds > 3 || e.rewritten > 2*e.ingested || e.largestJob > 2*fullRows*rowBytes {
+			t.Errorf("%s: %d rounds wrote %d bytes for %d, and the largest job read %d", name, rounds, e.rewritten, e.ingested, e.largestJob)
+		}
+	}
+}
+
+func TestFullRunsWaitForAWorkerThatHonoursCuts(t *testing.T) {
+	e := smallEngine(t)
+	for run := range 3 {
+		e.put(keysFrom(run, fullRows, 10), false)
+	}
+	e.cuts = false
+	e.finishAll()
+	e.mustHold(3)
+	e.explains("only on a worker that honours cut keys")
+	e.cuts = true
+	if offers, _ := e.Offers(); len(offers) != 1 || !offers[0].GetNeedsCuts() {
+		t.Fatalf("the offers are %v", offers)
+	}
+	e.finishAll()
+	e.mustHold(1)
+}
+
+func TestOnlyTheBadFileOfALargeRunIsQuarantined(t *testing.T) {
+	e := smallEngine(t)
+	e.put(keysFrom(0, 4*fullRows, 2), false)
+	e.put(keysFrom(1, 4*fullRows, 2), false)
+	bad := e.list()[0].GetFiles()[5].GetPath()
+	for ; e.now < time.Minute; e.SetTime(e.now + time.Second) {
+		for job := e.start(); job != nil; job = e.start() {
+			if slices.ContainsFunc(inputs(job)[0].GetFiles(), func(f *tampv1.File) bool { return f.GetPath() == bad }) {
+				e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+			} else {
+				e.finish(job)
+			}
+		}
+	}
+	statuses, _ := e.catalog.Jobs(nil, nil, 10)
+	left := slices.Collect(statuses)
+	if len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
+		t.Fatalf("the jobs are %v", left)
+	}
+	if files := left[0].GetJob().GetInputs()[0].GetFiles(); len(files) != 1 || files[0].GetPath() != bad {
+		t.Fatalf("%v are quarantined, and %s is bad", files, bad)
+	}
+	e.SetTime(e.now + quarantineRetry)
+	e.finishAll()
+	e.SetTime(e.now + quarantineRetry)
+	e.finishAll()
+	if err := e.check(); err != nil || e.table().Info().GetJobs() != 0 {
+		t.Fatalf("once mended, the table is %v: %v", e.table().Info(), err)
+	}
+}
+
+func TestALiveCellIsNotStarvedByABackfillOfItsTable(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for window := range int64(720) {
+		r.ingest("t", window+1, ones(50)...)
+	}
+	deepest := 0
+	for range 500 {
+		r.ingest("t", 0, 1)
+		r.merge(r.start())
+		depth := 0
+		for run := range r.catalog.Table("t").Runs {
+			if run.Window != 0 {
+				break
+			}
+			depth++
+		}
+		deepest = max(deepest, depth)
+	}
+	// Alone, it is deepest after 499 ingests, with 22 runs.
+	if deepest > 2*22 {
+		t.Errorf("the live cell reached %d runs", deepest)
+	}
+}
+
+func TestWritersAreHeldBackByBytes(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{MaxBacklogBytes: 1500}, "t")
+	r.ingest("t", 0, slices.Repeat([]uint64{100}, 19)...)
+	if refusal := r.Admit(beginIngest("t"), 0); refusal != nil {
+		t.Fatalf("below the limit: %v", refusal)
+	}
+	r.ingest("t", 0, 100)
+	if r.Admit(beginIngest("t"), 0) == nil || r.start() == nil || r.Admit(beginIngest("t"), 0) != nil {
+		t.Fatal("two blocks did not hold the writers back, or one did")
+	}
+}

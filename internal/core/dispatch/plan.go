@@ -1,0 +1,171 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A table with this many merges in parts starts no new job that is larger than one of them which has a part waiting.
+const maxOpenMerges = 16
+
+// A taker is the worker that a job is sought for.
+type taker struct {
+	cuts    bool
+	failing *failingWorker // Nil unless it has lately failed.
+}
+
+// A choice is a waiting job, or the inputs of a new merge.
+type choice struct {
+	table *table
+	job   *waitingJob
+	since time.Duration // When it became ready.
+
+	cell   *cell
+	inputs []seenRun
+	purge  bool
+	// The cell's first hint has nothing more to give.
+	usesUpHint bool
+}
+
+func (c *choice) bytes() uint64 {
+	if c.job != nil {
+		return c.job.Bytes()
+	}
+	return weightOf(c.inputs).Bytes
+}
+
+// next finds the job that should start next.
+func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
+	var passed []*table
+	for t := f.queue.top(); t != nil && len(passed) < maxPassed; t = f.queue.top() {
+		mayTry := by.failing.mayTry(d.now, t.ID())
+		if mayTry {
+			c, ok = d.nextOf(t, by.cuts)
+		}
+		if ok || d.misses >= maxMisses {
+			break
+		}
+		if mayTry {
+			d.setCutsAside(t)
+		} else {
+			passed = append(passed, t)
+		}
+		f.queue.remove(t)
+		f.granted = 0
+	}
+	for _, t := range passed {
+		t.enqueue() // As if it had been idle, so that the next claim gets further.
+	}
+	d.passed = d.passed || len(passed) > 0
+	if ok && d.now-c.since > promptWait {
+		f.behindUntil = d.now + promptWait
+	}
+	return c, ok
+}
+
+// nextOf finds the job that a table should start next. Retries go first. New jobs go before the parts of large
+// merges, which keeps cells shallow, but parts have one turn in four.
+func (d *Dispatcher) nextOf(t *table, cuts bool) (choice, bool) {
+	w := d.dueJob(t, cuts)
+	if w == nil || (w.rank != 0 && t.grants%4 != 3) {
+		c, ok := d.nextInCells(t, cuts)
+		if w == nil || (ok && (t.OpenMerges() < maxOpenMerges || c.bytes() < w.rank)) {
+			c.table = t
+			return c, ok
+		}
+	}
+	return choice{table: t, job: w, since: w.since}, true
+}
+
+// Plan returns a grant for a claim, or nil. Its inputs count as reserved until Settle.
+// The claim is one of a batch of the given size.
+func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
+	poll := claim.GetPoll()
+	by := taker{cuts: poll.GetHonoursCuts(), failing: d.failures.workers[poll.GetWorker()]}
+	d.turn++
+	d.passed = false
+	for n := range poll.GetFormats() {
+		i, found := d.findFormat(poll.GetFormats()[(d.turn+n)%len(poll.GetFormats())])
+		if !found {
+			continue
+		}
+		f := d.formats[i]
+		if by.cuts {
+			d.noteCutter(f)
+		}
+		for c, ok := d.next(f, by); ok; c, ok = d.next(f, by) {
+			if g := d.take(&c, by); g != nil {
+				g.Session, g.Call, g.Worker, g.Build = claim.GetSession(), claim.GetCall(), poll.GetWorker(), poll.GetBuild()
+				d.account(&c, claim, batch)
+				by.failing.tries(d.now, c.table.ID())
+				return g
+			}
+			d.misses++
+		}
+	}
+	return nil
+}
+
+// take acts on a choice. It returns nil if that needs no worker.
+func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
+	t := c.table
+	if c.job != nil {
+		delete(d.retries.due, c.job.ID)
+		t.removeWaiting(c.job)
+		return &wire.Grant{Table: t.ID(), Job: c.job.ID}
+	}
+	positions := make([]uint64, len(c.inputs))
+	for i := range c.inputs {
+		positions[i] = c.inputs[i].Position
+		t.tentative.Set(positions[i], true)
+	}
+	if c.usesUpHint {
+		t.dropHint(c.cell)
+	}
+	t.served(c.cell)
+	round := firstRound(t.Table, c, by.cuts)
+	if round != nil && len(round.GetParts()) == 0 {
+		step := &wire.MergeStep{Table: t.ID(), Partition: c.cell.Partition, Window: c.cell.Window, Positions: positions, Round: round}
+		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
+		return nil
+	}
+	d.waited = d.now - c.since
+	return &wire.Grant{Table: t.ID(), Partition: c.cell.Partition, Window: c.cell.Window, Positions: positions, Round: round}
+}
+
+// account charges a grant to its table, and ends the table's turn if it has had enough.
+func (d *Dispatcher) account(c *choice, claim *wire.Claim, batch int) {
+	t, f := c.table, c.table.format
+	if claim.GetClockFormat() == f.name {
+		f.offset = max(f.offset, time.Duration(claim.GetClock())-t.finish)
+	}
+	t.charge(min(c.bytes(), 2*t.Spec().GetPolicy().GetFullRunBytes()))
+	t.grants++
+	t.unsettled++
+	f.tentative++
+	f.recent++
+	f.granted++
+	if f.granted >= turnLength(batch) {
+		f.granted = 0
+		t.requeue()
+	}
+}
+
+// NoJob returns the outcome of the claim for which Plan has just had nothing. If there are jobs that are only not
+// for its worker, it tells the door to offer them to others for a while.
+func (d *Dispatcher) NoJob() *wire.Outcome {
+	outcome := catalog.NoJob()
+	if d.passed {
+		outcome.Refusal.RetryAfterMs = uint64(firstPause.Milliseconds())
+	}
+	return outcome
+}
+
+// Waited returns how long the last new job had been ready when it was planned.
+func (d *Dispatcher) Waited() time.Duration { return d.waited }
+
+// turnLength is how many jobs a table gets in a row. Jobs from one table lie together in memory and
+// cost far less, so turns lengthen while many slots are free at once, and come round quickly anyway.
+func turnLength(batch int) int { return min(1+batch/3, 32) }

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"cmp"
+	"math"
+)
+
+const defaultTargetFileBytes = 128 << 20
+
+// checkConverged holds the last whole listing of each table to promise 14, if the history says that merging had settled.
+func (c *Checker) checkConverged(inv inventory) {
+	for _, t := range c.tableOrder {
+		if !inv.settled || t.lastWhole == nil || t.dropSent != never {
+			continue
+		}
+		listed := t.lastWhole.byCell()
+		for _, cell := range t.cellOrder {
+			c.checkShape(t, cell, listed[cell.key], inv.cutting)
+			c.checkRewriting(t, cell)
+		}
+	}
+}
+
+func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) {
+	policy := t.spec.GetPolicy()
+	var bytes, mergedFiles uint64
+	smallest := ^uint64(0)
+	for _, r := range runs {
+		size := totalOf(r.files).bytes
+		// Nothing merges a run of this size but a worker that honours cuts, or an imported one but an operator.
+		if size >= cmp.Or(policy.GetFullRunBytes(), defaultFullRunBytes) && (!cutting || t.imported) {
+			return
+		}
+		bytes, smallest = bytes+size, min(smallest, size)
+		for _, f := range r.files {
+			if f.maker != nil && f.maker.kind == attempt && !f.maker.replacement {
+				mergedFiles++
+			}
+		}
+	}
+	if len(runs) == 0 {
+		return
+	}
+	c.verified("settled cells")
+	at := by(t.lastWhole.stamp)
+	if limit := 1 + math.Log2(float64(bytes)/float64(smallest)); float64(len(runs)) > limit {
+		c.violate(14, "too many runs", at, "cell %v of %v has settled with %d runs, for %d bytes of which the smallest has %d", *in.key, t, len(runs), bytes, smallest)
+	}
+	// A writer's own small files are its choice, so only those that merges made count.
+	if limit := uint64(len(runs)) + 2*bytes/cmp.Or(policy.GetTargetFileBytes(), defaultTargetFileBytes); mergedFiles > limit {
+		c.violate(14, "too many files", at, "cell %v of %v has settled with %d merged files in %d runs, for %d bytes", *in.key, t, mergedFiles, len(runs), bytes)
+	}
+}
+
+// checkRewriting bounds the bytes that were merged in a cell, by a logarithm of what it received. A byte may be
+// rewritten each time that its run grows by half, and a merge in parts may cut it first.
+func (c *Checker) checkRewriting(t *table, in *cell) {
+	if t.name.altered != never || t.newestWins() || len(in.ingested) == 0 {
+		return
+	}
+	var received, merged uint64
+	smallest := ^uint64(0)
+	for _, a := range in.ingested {
+		size := totalOf(a.files).bytes
+		received, smallest = received+size, min(smallest, size)
+	}
+	for _, l := range t.attempts[in.key] {
+		if l.applied {
+			merged += totalOf(l.inputs).bytes
+		}
+	}
+	c.verified("cells' rewriting")
+	if limit := 2 * (1 + math.Log(float64(received)/float64(smallest))/math.Log(1.5)); float64(merged) > limit*float64(received) {
+		c.violate(14, "too much rewriting", by(t.lastWhole.stamp), "cell %v of %v received %d bytes, and %d were merged", *in.key, t, received, merged)
+	}
+}
