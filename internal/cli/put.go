@@ -25,6 +25,7 @@ type putCmd struct {
 	Window      *int64  `placeholder:"N" commandLineOnly:"" help:"The window of rows that name none, such as the start of their hour in Unix seconds."`
 	Producer    string  `placeholder:"NAME" and:"producer" commandLineOnly:"" help:"With --sequence, makes a repeat of this put add nothing."`
 	Sequence    uint64  `placeholder:"N" nonzero:"" and:"producer" commandLineOnly:"" help:"1 for the producer's first put to the table, then 2, and so on."`
+	Replace     string  `placeholder:"GUARD" commandLineOnly:"" help:"Put these rows in place of the cells that \"tamp scan --guard\" read, unless those were written to since."`
 	connectFlags
 	jsonFlag
 }
@@ -36,6 +37,10 @@ func (*putCmd) Help() string {
 	echo '{"key": "a", "delete": true}' | tamp put events
 	tamp put users users.csv --key id
 
+To rewrite some cells in one version, and fail if anything is written to them meanwhile:
+
+	tamp scan events --window 3600 --json --guard read.json | ./correct | tamp put events --replace read.json
+
 A Parquet table takes Parquet files that are sorted by its columns:
 
 	tamp put logs monday.parquet tuesday.parquet`
@@ -44,9 +49,10 @@ A Parquet table takes Parquet files that are sorted by its columns:
 func (c *putCmd) partition() *string { return partitionOf(c.Partition, c.NoPartition) }
 
 type putResult struct {
-	Rows    int    `json:"rows"`
-	Deletes int    `json:"deletes"`
-	Version uint64 `json:"version,omitempty"`
+	Rows          int    `json:"rows"`
+	Deletes       int    `json:"deletes"`
+	Version       uint64 `json:"version,omitempty"`
+	ReplacedCells int    `json:"replaced_cells,omitempty"`
 	// Duplicate means that this producer and sequence were committed before, so nothing was added.
 	Duplicate bool `json:"duplicate"`
 }
@@ -73,6 +79,9 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 		what := plural(result.Rows, "row")
 		if result.Deletes > 0 {
 			what += " (" + plural(result.Deletes, "delete") + ")"
+		}
+		if c.Replace != "" {
+			what += ", in place of " + plural(result.ReplacedCells, "cell") + ","
 		}
 		fmt.Fprintf(out.stdout, "Committed %s to %s, at version %d.\n", what, printable(c.Table), result.Version)
 	}
@@ -129,6 +138,13 @@ func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.St
 }
 
 func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, result *putResult) error {
+	var read *tampv1.Replacement
+	if c.Replace != "" {
+		var err error
+		if read, err = readGuard(c.Replace); err != nil {
+			return fmt.Errorf("nothing was added: %w", err)
+		}
+	}
 	store, ingest, err := conn.beginIngest(ctx, c.Table)
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
@@ -141,7 +157,12 @@ func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, 
 	}
 	commitCtx, cancel := conn.bound(ctx)
 	defer cancel()
-	result.Version, err = ingest.CommitSequence(commitCtx, c.Producer, c.Sequence, runs...)
+	if read == nil {
+		result.Version, err = ingest.CommitSequence(commitCtx, c.Producer, c.Sequence, runs...)
+	} else {
+		result.Version, err = ingest.ReplaceCellsSequence(commitCtx, read, c.Producer, c.Sequence, runs...)
+		result.ReplacedCells = len(read.GetRead())
+	}
 	if errors.Is(err, client.ErrUnknown) && c.Producer == "" {
 		// The client's advice is about its own commit. A new put would be another ingest.
 		return fmt.Errorf("the rows may or may not have been added: %s\nScan for them before you repeat this. With --producer and --sequence a repeat is always safe", trouble(err))

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 type filterFlags struct {
@@ -110,6 +111,7 @@ type scanCmd struct {
 	tableArg
 	filterFlags
 	Limit uint64 `placeholder:"N" nonzero:"" commandLineOnly:"" help:"Stop after this many rows."`
+	Guard string `placeholder:"FILE" commandLineOnly:"" help:"Note in this file which cells were read, for \"tamp put --replace\"."`
 	connectFlags
 	jsonFlag
 }
@@ -144,6 +146,14 @@ func appendField(line []byte, name string, content []byte) []byte {
 var errEnoughRows = errors.New("enough rows")
 
 func (c *scanCmd) Run(ctx context.Context, out *console) error {
+	if c.Guard != "" {
+		if c.Limit != 0 || cmp.Or(c.Key, c.MinKey, c.MaxKey) != "" {
+			return usagef("--guard is for replacing whole cells, so it cannot go with --limit or a filter by key")
+		}
+		if err := removeGuard(c.Guard); err != nil {
+			return err
+		}
+	}
 	return c.stream(ctx, func(conn *connection) error {
 		if err := c.encodeKeys(ctx, conn, c.Table); err != nil {
 			return err
@@ -153,35 +163,42 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer store.Close()
-		request := c.request(c.Table)
 		askCtx, cancel := conn.bound(ctx)
 		defer cancel()
-		snapshot, err := conn.Snapshot(askCtx, request)
+		snapshot, err := conn.Snapshot(askCtx, c.request(c.Table))
 		if err != nil {
 			return err
 		}
 		defer snapshot.Close()
-		if snapshot.Table.Spec.Format == parquet.Name {
-			return c.scanParquet(ctx, out, store, snapshot)
-		}
-		f, err := formatOf(snapshot.Table.Spec)
-		if err != nil {
+		if err := c.printRows(ctx, out, store, snapshot); err != nil || c.Guard == "" {
 			return err
 		}
-		printRow, end := c.printer(out, snapshot)
-		var rows uint64
-		err = format.Scan(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, func(cell *tampv1.Run, row *format.Row) error {
-			// The listing has whole files, which reach beyond the keys that were asked for.
-			if bytes.Compare(row.Key, request.MinKey) < 0 || request.MaxKey != nil && bytes.Compare(row.Key, request.MaxKey) > 0 {
-				return nil
-			}
-			return c.count(&rows, printRow(cell, row))
-		})
-		if err = c.scanError(out, snapshot, rows, err); rows == 0 {
-			return err
-		}
-		return errors.Join(err, end(err != nil))
+		return writeGuard(c.Guard, snapshot, c.cells())
 	})
+}
+
+func (c *scanCmd) printRows(ctx context.Context, out *console, store *s3store.Store, snapshot *client.Snapshot) error {
+	if snapshot.Table.Spec.Format == parquet.Name {
+		return c.scanParquet(ctx, out, store, snapshot)
+	}
+	f, err := formatOf(snapshot.Table.Spec)
+	if err != nil {
+		return err
+	}
+	request := c.request(c.Table)
+	printRow, end := c.printer(out, snapshot)
+	var rows uint64
+	err = format.Scan(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, func(cell *tampv1.Run, row *format.Row) error {
+		// The listing has whole files, which reach beyond the keys that were asked for.
+		if bytes.Compare(row.Key, request.MinKey) < 0 || request.MaxKey != nil && bytes.Compare(row.Key, request.MaxKey) > 0 {
+			return nil
+		}
+		return c.count(&rows, printRow(cell, row))
+	})
+	if err = c.scanError(out, snapshot, rows, err); rows == 0 {
+		return err
+	}
+	return errors.Join(err, end(err != nil))
 }
 
 // count takes the outcome of printing one row, and ends the scan at its limit.

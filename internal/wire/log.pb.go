@@ -663,11 +663,12 @@ type Result struct {
 	// Tells a retry from a different result.
 	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Why the outputs are unsound, if they are.
-	Fault         string    `protobuf:"bytes,5,opt,name=fault,proto3" json:"fault,omitempty"`
-	Drops         *v1.Drops `protobuf:"bytes,6,opt,name=drops,proto3" json:"drops,omitempty"`
-	Producer      string    `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
-	Sequence      uint64    `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Replaces      string    `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Fault         string          `protobuf:"bytes,5,opt,name=fault,proto3" json:"fault,omitempty"`
+	Drops         *v1.Drops       `protobuf:"bytes,6,opt,name=drops,proto3" json:"drops,omitempty"`
+	Producer      string          `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
+	Sequence      uint64          `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Replaces      string          `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replace       *v1.Replacement `protobuf:"bytes,10,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +764,13 @@ func (x *Result) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *Result) GetReplace() *v1.Replacement {
+	if x != nil {
+		return x.Replace
+	}
+	return nil
 }
 
 // Asks for one job for one poll. (session, call) is the claim's id.
@@ -1701,7 +1709,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03\"\x8c\x02\n" +
+	"\x02opJ\x04\b\x02\x10\x03\"\xbc\x02\n" +
 	"\x06Result\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1711,7 +1719,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05drops\x18\x06 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
 	"\bproducer\x18\a \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\"\x98\x01\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\x12.\n" +
+	"\areplace\x18\n" +
+	" \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x98\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
@@ -1831,8 +1841,9 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.SubmitJobRequest)(nil),        // 34: tamp.v1.SubmitJobRequest
 	(*v1.Token)(nil),                   // 35: tamp.v1.Token
 	(*v1.Drops)(nil),                   // 36: tamp.v1.Drops
-	(*v1.PollRequest)(nil),             // 37: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 38: tamp.v1.Settings
+	(*v1.Replacement)(nil),             // 37: tamp.v1.Replacement
+	(*v1.PollRequest)(nil),             // 38: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 39: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1869,16 +1880,17 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	34, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
 	35, // 32: tamp.wire.Result.token:type_name -> tamp.v1.Token
 	36, // 33: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	37, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	38, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	37, // 34: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
+	38, // 35: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 36: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 37: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 38: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	39, // 39: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

@@ -551,8 +551,10 @@ type TableHeader struct {
 	ForgetMs int64 `protobuf:"varint,61,opt,name=forget_ms,json=forgetMs,proto3" json:"forget_ms,omitempty"`
 	// The revision at which the format options last changed, other than by added columns.
 	OptionsRevision uint64 `protobuf:"varint,62,opt,name=options_revision,json=optionsRevision,proto3" json:"options_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Oldest first.
+	Marks         []*SavedMark `protobuf:"bytes,63,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -732,6 +734,13 @@ func (x *TableHeader) GetOptionsRevision() uint64 {
 	return 0
 }
 
+func (x *TableHeader) GetMarks() []*SavedMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // In these cells, the runs up to a position are merged without waiting.
 type ForcedMerge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -785,6 +794,76 @@ func (x *ForcedMerge) GetThrough() uint64 {
 	return 0
 }
 
+// A drop whose runs are not all garbage yet.
+type SavedMark struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cells    *v1.Cells              `protobuf:"bytes,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	Through  uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	LastHold uint64                 `protobuf:"varint,3,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
+	// Packed: the place from which tidying goes on, then the place and the origin of the run that replaced these.
+	Places        []byte `protobuf:"bytes,4,opt,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedMark) Reset() {
+	*x = SavedMark{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedMark) ProtoMessage() {}
+
+func (x *SavedMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedMark.ProtoReflect.Descriptor instead.
+func (*SavedMark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SavedMark) GetCells() *v1.Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *SavedMark) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *SavedMark) GetLastHold() uint64 {
+	if x != nil {
+		return x.LastHold
+	}
+	return 0
+}
+
+func (x *SavedMark) GetPlaces() []byte {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 type Producer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -798,7 +877,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +889,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +902,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Producer) GetName() string {
@@ -865,7 +944,7 @@ type CommitSummary struct {
 
 func (x *CommitSummary) Reset() {
 	*x = CommitSummary{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +956,7 @@ func (x *CommitSummary) String() string {
 func (*CommitSummary) ProtoMessage() {}
 
 func (x *CommitSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +969,7 @@ func (x *CommitSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSummary.ProtoReflect.Descriptor instead.
 func (*CommitSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitSummary) GetRows() uint64 {
@@ -924,7 +1003,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1015,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1028,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -987,7 +1066,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1078,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1091,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -1121,7 +1200,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1212,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1225,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -1258,7 +1337,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1349,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1362,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1368,7 +1447,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1459,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1472,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1438,7 +1517,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1529,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1542,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1564,7 +1643,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1655,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1668,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1639,7 +1718,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1730,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1743,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1738,7 +1817,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe5\x05\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x91\x06\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1761,10 +1840,16 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\bexported\x18\x0e \x01(\bR\bexported\x12\x0e\n" +
 	"\x02id\x18< \x01(\x04R\x02id\x12\x1b\n" +
 	"\tforget_ms\x18= \x01(\x03R\bforgetMs\x12)\n" +
-	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\"M\n" +
+	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\x12*\n" +
+	"\x05marks\x18? \x03(\v2\x14.tamp.wire.SavedMarkR\x05marks\"M\n" +
 	"\vForcedMerge\x12$\n" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\x9c\x01\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x80\x01\n" +
+	"\tSavedMark\x12$\n" +
+	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1b\n" +
+	"\tlast_hold\x18\x03 \x01(\x04R\blastHold\x12\x16\n" +
+	"\x06places\x18\x04 \x01(\fR\x06places\"\x9c\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
@@ -1872,7 +1957,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1881,56 +1966,59 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*Totals)(nil),            // 4: tamp.wire.Totals
 	(*TableHeader)(nil),       // 5: tamp.wire.TableHeader
 	(*ForcedMerge)(nil),       // 6: tamp.wire.ForcedMerge
-	(*Producer)(nil),          // 7: tamp.wire.Producer
-	(*CommitSummary)(nil),     // 8: tamp.wire.CommitSummary
-	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 10: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 11: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 12: tamp.wire.Trouble
-	(*Blame)(nil),             // 13: tamp.wire.Blame
-	(*SavedLease)(nil),        // 14: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 15: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 16: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 17: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 18: tamp.v1.CredentialList
-	(*Backups)(nil),           // 19: tamp.wire.Backups
-	(*Stamps)(nil),            // 20: tamp.wire.Stamps
-	(*Divergence)(nil),        // 21: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 22: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 23: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 24: tamp.v1.Cells
-	(*Part)(nil),              // 25: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 26: tamp.v1.ReleaseCause
+	(*SavedMark)(nil),         // 7: tamp.wire.SavedMark
+	(*Producer)(nil),          // 8: tamp.wire.Producer
+	(*CommitSummary)(nil),     // 9: tamp.wire.CommitSummary
+	(*HeldGarbage)(nil),       // 10: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 11: tamp.wire.SavedJob
+	(*SavedMerge)(nil),        // 12: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 13: tamp.wire.Trouble
+	(*Blame)(nil),             // 14: tamp.wire.Blame
+	(*SavedLease)(nil),        // 15: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 16: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 17: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 18: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 19: tamp.v1.CredentialList
+	(*Backups)(nil),           // 20: tamp.wire.Backups
+	(*Stamps)(nil),            // 21: tamp.wire.Stamps
+	(*Divergence)(nil),        // 22: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 23: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 24: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 25: tamp.v1.Cells
+	(*Part)(nil),              // 26: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 27: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	17, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	18, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	18, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	19, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
 	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	19, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	20, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	11, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	21, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	20, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	21, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	12, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	16, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	22, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
 	3,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	22, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	7,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	9,  // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	23, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	23, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	8,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	10, // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	24, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
 	6,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	24, // 15: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	8,  // 16: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	8,  // 17: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	12, // 18: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	25, // 19: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	26, // 20: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	13, // 21: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 22: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	25, // 16: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	25, // 17: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	9,  // 18: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
+	9,  // 19: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
+	13, // 20: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	26, // 21: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	27, // 22: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	14, // 23: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 24: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1941,14 +2029,14 @@ func file_internal_wire_snapshot_proto_init() {
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_init()
 	file_internal_wire_stamp_proto_init()
-	file_internal_wire_snapshot_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_wire_snapshot_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,6 +112,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
 	for t := range c.TablesAfter(0) {
 		c.touch(t)
+		t.incarnation = req.GetIncarnation()
 		t.deletingPaused = !t.dropped
 		if t.retention != nil {
 			t.retention = clone(t.retention)

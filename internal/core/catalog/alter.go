@@ -56,8 +56,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	encoded, _ := req.MarshalVT() // It came out of an entry.
-	fingerprint := xxhash.Sum64(encoded)
+	fingerprint := fingerprintOf(req)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
 	if req.GetRestored() {
 		spec.Restoring = ""
@@ -121,6 +120,16 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		c.observer.Forced(t, req.GetMerge())
 	}
 	return &wire.Outcome{Table: t.Info()}
+}
+
+// fingerprintOf leaves out where a file to remove is, since a node fills that in, and finds no file for a retry.
+func fingerprintOf(req *tampv1.AlterTableRequest) uint64 {
+	if req.GetRemove().GetIn() != nil {
+		req = clone(req)
+		req.Remove.In = nil
+	}
+	encoded, _ := req.MarshalVT() // It came out of an entry.
+	return xxhash.Sum64(encoded)
 }
 
 // rememberAlter lets a retry hear that its request was carried out, even after a few later ones.

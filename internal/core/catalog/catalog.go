@@ -87,6 +87,9 @@ type Catalog struct {
 	holding        btree.Map[uint64, *Table] // Tables with held garbage.
 	shelving       btree.Map[uint64, *Table] // Tables with unneeded objects.
 	retaining      btree.Map[uint64, *Table] // Tables with a retention.
+	tidying        btree.Map[uint64, *Table] // Tables with marks.
+	tidyBudget     int                       // What is left of it in the entry being applied.
+	tidied         []byte                    // Scratch.
 	suspects       btree.Set[uint64]
 	ranking        ranking
 	troubled       btree.Map[uint64, *Job] // Jobs that have failed.
@@ -155,10 +158,12 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()
+	c.tidyBudget = tidyRunsPerEntry
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)
 	}
+	c.tidy()
 	if c.backups.opening != 0 {
 		c.openHolds()
 	}

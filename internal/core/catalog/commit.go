@@ -49,8 +49,8 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 	switch {
 	case out.runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.runs)
-	case req.GetProducer() != "" || req.GetReplaces() != "":
-		return invalid("only an ingest has a producer, or a path to replace")
+	case req.GetProducer() != "" || req.GetReplaces() != "" || req.GetReplace() != nil:
+		return invalid("only an ingest has a producer, or a path or cells to replace")
 	}
 	if fault := checkConservation(j, &in.contents, &out, req.GetDrops()); fault != nil {
 		return fault

@@ -64,7 +64,7 @@ func flagBits(flags ...bool) (word uint64) {
 func (t *tableState) digest() uint64 {
 	return mix(t.table, t.version, t.revision, t.lastPosition, flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
 		t.runs.sum, t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
-		uint64(len(t.kept)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
+		uint64(len(t.kept)), uint64(len(t.runs.marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }
 
 func (l *lease) digest() uint64 { return mix(l.counter, uint64(l.kind), l.table.table, l.owner) }

@@ -45,16 +45,12 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	}
 	c.cancelIn(t, func(Span) bool { return true })
 	c.closeIngests(t)
-	t.runs.pages.Scan(func(p page) bool {
-		c.discard(t, c.leaving(p.data), Place{}, origin{})
-		return true
-	})
+	c.dropCells(t, &tampv1.Cells{})
 	c.raiseVersion(t)
 	t.history.wake()
 	t.dropped = true
 	c.epoch++
-	t.runs, t.producers, t.producerSum = newRunList(), newProducers(), 0
-	c.setSize(t, size{}, 0)
+	t.producers, t.producerSum = newProducers(), 0
 	delete(c.byName, req.GetTable())
 	c.droppedIDs[req.GetTable()] = t.table
 	t.forced, t.recentAlters = nil, nil
@@ -71,7 +67,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (c *Catalog) noteIfSpent(t *Table) {
-	left := t.garbage.files + t.unneeded.files + uint64(len(t.kept)+t.pins.Len())
+	left := t.garbage.files + t.unneeded.files + uint64(len(t.kept)+len(t.runs.marks)+t.pins.Len())
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
 		t.forgetMs = c.timeMs + int64(c.settings.GetVerdictMemoryMs())

@@ -35,8 +35,9 @@ func (e *InputEncoder) Encode(packed, root string, table uint64) []byte {
 // costs several times as much. The field numbers are those of tampv1.Run and tampv1.File.
 type runEncoder struct {
 	folder
-	builds []string
-	keep   func(minKey, maxKey string) bool // Nil keeps all.
+	builds  []string
+	listing bool                             // A job's inputs have no "written".
+	keep    func(minKey, maxKey string) bool // Nil keeps all.
 
 	from      origin
 	prefix    []byte // Of from's paths. An imported file has none.
@@ -68,6 +69,9 @@ func (e *runEncoder) encode(run *Run) bool {
 		}
 	}
 	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildName(files.usual.build, e.builds))
+	if e.listing {
+		e.run = appendNumberField(e.run, 6, run.Facts().Written)
+	}
 	return len(b) > empty
 }
 

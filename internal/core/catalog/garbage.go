@@ -60,7 +60,7 @@ func (l *leavingRuns) see(f *file) {
 // discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.
 func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin) {
 	if runs.garbage < runs.files {
-		c.keepForBackups(t, runs.packed, output, from)
+		c.keepForBackups(t, runs, output, from)
 	}
 	if runs.garbage > 0 {
 		c.touch(t)

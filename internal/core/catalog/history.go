@@ -35,6 +35,9 @@ type change struct {
 type Signal interface{ Fire() }
 
 func (h *history) record(t *Table, s Span) {
+	if h == nil {
+		return
+	}
 	if n := len(h.changes); n > 0 && h.changes[n-1].Partition == s.Partition {
 		s.Partition = h.changes[n-1].Partition
 	} else {
@@ -45,6 +48,14 @@ func (h *history) record(t *Table, s Span) {
 		h.after, h.changes = h.changes[extra-1].version, h.changes[extra:]
 	}
 	h.wake()
+}
+
+// restart forgets the changes up to a version, so that every follower gets a whole listing.
+func (h *history) restart(version uint64) {
+	if h != nil {
+		h.after, h.changes = version, nil
+		h.wake()
+	}
 }
 
 func (h *history) wake() {

@@ -55,6 +55,7 @@ func (im *Image) runsIn(cells *tampv1.Cells, yield func(*Run) bool) {
 
 // packedIn yields the packed runs of some cells, at most a page at a time, and seeks past the others.
 func (im *Image) packedIn(cells *tampv1.Cells, yield func(string) bool) {
+	yield = im.runs.unmarked(yield)
 	minWindow, maxWindow := windowsOf(cells)
 	for next, seek := (Place{Cell: Cell{cells.GetPartition(), minWindow}}), true; seek; {
 		first := true

@@ -54,6 +54,11 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 	if answer := c.judgeSequence(l, req); answer != nil {
 		return answer
 	}
+	if r := req.GetReplace(); r != nil {
+		if answer := t.judgeReplacement(r); answer != nil {
+			return c.refuseForGood(l, req, answer)
+		}
+	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
@@ -61,6 +66,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 		return c.endLate(l, t.noWrites())
 	}
 	c.advanceProducer(t, req)
+	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.GetRuns(), from)
 	return nil
 }

@@ -161,7 +161,7 @@ func (m *Merge) check() error {
 
 func (t *tableState) checkOrder() error {
 	previous := firstPlace
-	for run := range t.Runs {
+	for run := range t.runs.stored(firstPlace) {
 		if !previous.Less(run.Place) || run.Position == 0 || run.Position > t.lastPosition {
 			return fmt.Errorf("the run at %v follows that at %v, with last position %d", run.Place, previous, t.lastPosition)
 		}

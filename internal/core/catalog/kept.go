@@ -92,8 +92,8 @@ func inBackup(holds []*wire.BackupHold, from origin) bool {
 }
 
 // keepForBackups keeps the files that a backup names, of those leaving a table.
-func (c *Catalog) keepForBackups(t *Table, packed string, output Place, from origin) {
-	holds := c.backups.inForce()
+func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, output Place, from origin) {
+	packed, holds := runs.packed, runs.holds
 	k, record := keptRuns{last: holds[len(holds)-1].Number}, c.buf[:0]
 	for run := range eachRun(packed) {
 		for f := range run.files() {

@@ -190,7 +190,7 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 			}
 		}
 	}
-	return cmp.Or(checkToken(req.GetToken()),
+	return cmp.Or(checkToken(req.GetToken()), checkReplacement(req),
 		atMost("the number of files", files, maxCommitFiles),
 		checkText("the path to replace", req.GetReplaces(), maxPathBytes),
 		checkText("the producer", req.GetProducer(), maxLabelBytes),

@@ -28,7 +28,7 @@ const firstRemembered, lastRemembered = 8, 2048
 // that changed and that the filters touch, and then the runs now in it. The memo may be nil.
 func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
 	const runsField = 2
-	e, cells := runEncoder{folder: u.folder, builds: u.builds, keep: keyFilter(filter)}, cellsOf(filter)
+	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter)}, cellsOf(filter)
 	var buffer []byte
 	encode := func(packed string) []byte {
 		buffer = e.appendRuns(buffer[:0], runsField, packed)
@@ -59,8 +59,8 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func
 		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
 			return
 		}
-		for run := range u.runs.from(s.first()) {
-			if run.Cell != s.Cell || run.Position > s.Last {
+		for run := range u.runs.inCell(s.first()) {
+			if run.Position > s.Last {
 				break
 			}
 			if !give(encode(run.record)) {

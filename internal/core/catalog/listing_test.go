@@ -20,7 +20,7 @@ func TestAMemoIsGivenNoSliverOfAPage(t *testing.T) {
 		for window := range int64(100) {
 			table.lastPosition++
 			at := Place{Cell{string(rune('a' + partition)), window}, table.lastPosition}
-			table.runs.replace(Span{at.Cell, at.Position, at.Position}, nil, string(appendRun(nil, at, origin{1, 1}, []*tampv1.File{{Path: "f"}}, 0)))
+			table.runs.splice(at, at, string(appendRun(nil, at, origin{1, 1}, []*tampv1.File{{Path: "f"}}, 0)))
 		}
 	}
 	c.touch(table)

@@ -97,6 +97,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.runs.pages.Load(p)
 		t.runs.sum += sumRecords(p.data)
 	}
+	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {
 		return err
 	}

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// A drop takes out this much at a time, which bounds its scratch space and each garbage record.
-	dropStepBytes = 32 << 10
 	// A refusal names this many paths.
 	namedPaths = 10
 )
@@ -49,83 +47,13 @@ func (t *tableState) expired(window int64) string {
 	return ""
 }
 
-// dropCells empties whole cells, so no row that they hid can show again.
-func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
-	c.cancelIn(t, func(s Span) bool { return s.In(cells) })
-	d := drop{Catalog: c, table: t}
-	everyWindow := cells.MinWindow == nil && cells.MaxWindow == nil
-	t.Image().runsIn(cells, func(run *Run) bool {
-		// Windows that stay may lie between two partitions.
-		if len(d.packed) >= dropStepBytes || !everyWindow && run.Partition != d.span.Partition {
-			d.flush()
-		}
-		d.add(run)
-		return true
-	})
-	d.flush()
-}
-
-// A drop gathers adjacent runs, of any number of cells, to take them out in one step. Their neighbours
-// are in other cells or go too, so unlike replaceRuns it need not look at them. With one run to a cell,
-// that is six times as fast.
-type drop struct {
-	*Catalog
-	table *Table
-
-	packed []byte
-	first  Place
-	span   Span // Of the last cell's runs in packed.
-	// It outlasts a step, since a cell may.
-	counter pairCounter
-}
-
-func (d *drop) add(run *Run) {
-	sameCell := run.Cell == d.span.Cell
-	d.counter.see(&d.table.tableState, run, new(run.Facts()))
-	if len(d.packed) == 0 {
-		d.raiseVersion(d.table)
-		d.first, d.span = run.Place, run.Span()
-	} else if !sameCell {
-		d.recordSpan()
-		d.span = run.Span()
-	}
-	d.span.Last, d.packed = run.Position, append(d.packed, run.record...)
-}
-
-func (d *drop) recordSpan() {
-	if t := d.table; t.history != nil {
-		t.history.record(t, d.span)
-	}
-}
-
-func (d *drop) flush() {
-	if len(d.packed) == 0 {
-		return
-	}
-	t := d.table
-	d.recordSpan()
-	runs := d.leaving(string(d.packed))
-	d.discard(t, runs, Place{}, origin{})
-	// Only the two ends matter to replace. They are read again because the last step changed their pages.
-	ends := append(t.runs.around(d.first.Span(), 0, nil), t.runs.around(d.span.last().Span(), 0, nil)...)
-	t.runs.replace(d.first.Span(), ends, "")
-	d.setSize(t, t.size.minus(runs.size), t.pairs-d.counter.pairs)
-	d.packed, d.counter.pairs = d.packed[:0], 0
-}
-
 func (s size) minus(less size) size {
 	return size{s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows, s.untimedRuns - less.untimedRuns}
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
-	var run Run
-	t.Image().runsIn(cmp.Or(req.GetIn(), &tampv1.Cells{}), func(r *Run) bool {
-		if t.holds(r, req.GetPath()) {
-			run = *r
-		}
-		return run.record == ""
-	})
+	run := t.Image().runWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
 	if run.record == "" {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
@@ -145,15 +73,46 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	facts := run.Facts()
 	facts.Written = t.version
 	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), rest))
+	left := c.replaceRuns(t, run.Span(), rest)
+	c.observer.Freed(t, run.Span(), left)
+	if len(rest) == 0 && len(left) > 0 {
+		c.noteWritten(t, run.Cell)
+	}
 	return nil
+}
+
+// noteWritten has a cell's newest run say that the cell changed in this version, for want of a new run to say so.
+func (c *Catalog) noteWritten(t *Table, cell Cell) {
+	run := t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, nil)[0]
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	facts := run.Facts()
+	facts.Written = t.version
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.appendFiles(nil))))
+}
+
+// runWith returns the live run in some cells that has a path, or the zero Run.
+func (im *Image) runWith(path string, cells *tampv1.Cells) (found Run) {
+	im.runsIn(cells, func(run *Run) bool {
+		if im.holds(run, path) {
+			found = *run
+		}
+		return found.record == ""
+	})
+	return found
+}
+
+// Locate returns the one cell in which a removal need look for a path, whether or not the path is live.
+// It reads every run, so it must not be called on the shard's loop.
+func (im *Image) Locate(path string) *tampv1.Cells {
+	cell := im.runWith(path, &tampv1.Cells{}).Detached()
+	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
 }
 
 // hazardsOfRemoving names what a file's removal may cost beyond its own rows.
 func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from origin) (hazards []string) {
 	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
-		for older := range t.runs.from(Place{Cell: run.Cell}) {
+		for older := range t.RunsIn(run.Cell) {
 			if older.Place == run.Place {
 				break
 			}

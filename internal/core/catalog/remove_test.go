@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -37,6 +36,7 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 		before := c.Follow(c.Table("t"), Cursor{})
 		last := int64(6000/perCell - 2)
 		c.do(dropOf(c, &tampv1.Cells{MinWindow: new(int64(1)), MaxWindow: &last}))
+		c.finishTidying()
 		if err := c.Check(); err != nil {
 			t.Fatal(err)
 		}
@@ -51,33 +51,6 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 		}
 		if gone := 12000 - int64(len(want)); !slices.Equal(got, want) || c.gauges.kept != gone/2 || c.gauges.garbage != gone/2 {
 			t.Fatalf("%d a cell: %d runs are left, want %d; %+v", perCell, len(got), len(want), c.gauges)
-		}
-	}
-}
-
-func BenchmarkDrop(b *testing.B) {
-	for _, what := range []string{"table", "cells of 1000", "cells of 10", "cells of 1"} {
-		for _, runs := range []int{10_000, 1_000_000} {
-			for _, held := range []bool{false, true} {
-				b.Run(fmt.Sprintf("%s/%d/backup=%v", what, runs, held), func(b *testing.B) {
-					for range b.N {
-						b.StopTimer()
-						c := newBackedUp()
-						c.fill(runs, cmp.Or(map[string]int{"cells of 10": 10, "cells of 1": 1}[what], 1000))
-						if held {
-							c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
-						}
-						drop := dropOf(c, &tampv1.Cells{})
-						if what == "table" {
-							drop = &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}}
-						}
-						b.StartTimer()
-						if outcome := c.do(drop); c.gauges.files != 0 {
-							b.Fatal(outcome)
-						}
-					}
-				})
-			}
 		}
 	}
 }

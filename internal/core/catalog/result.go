@@ -18,7 +18,7 @@ import (
 func ResultOf(req *tampv1.CommitRequest) *wire.Result {
 	r := &wire.Result{
 		Token: req.GetToken(), Drops: req.GetDrops(),
-		Producer: req.GetProducer(), Sequence: req.GetSequence(), Replaces: req.GetReplaces(),
+		Producer: req.GetProducer(), Sequence: req.GetSequence(), Replaces: req.GetReplaces(), Replace: req.GetReplace(),
 	}
 	prefix, err := checkOutputs(req.GetRuns(), req.GetToken())
 	if err != nil {

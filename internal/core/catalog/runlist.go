@@ -68,8 +68,9 @@ func (p *page) before(suffix string) string { return p.data[:len(p.data)-len(suf
 type runList struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
-	hint btree.PathHint
-	sum  uint64 // See digest.go.
+	hint  btree.PathHint
+	marks []mark // Oldest first. Replaced, never changed.
+	sum   uint64 // See digest.go.
 }
 
 func newRunList() runList {
@@ -77,8 +78,20 @@ func newRunList() runList {
 	return runList{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
-// from yields the runs at or after a place. The Run is reused.
-func (l *runList) from(at Place) func(yield func(*Run) bool) {
+// inCell yields the live runs of one cell, from a position on. The Run is reused.
+func (l *runList) inCell(at Place) func(yield func(*Run) bool) {
+	return func(yield func(*Run) bool) {
+		at.Position = max(at.Position, l.markedThrough(at.Cell)+1)
+		for run := range l.stored(at) {
+			if run.Cell != at.Cell || !yield(run) {
+				return
+			}
+		}
+	}
+}
+
+// stored yields the runs at or after a place, marked or not. The Run is reused.
+func (l *runList) stored(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
 		l.pages.Ascend(page{last: at}, func(p page) bool {
@@ -157,19 +170,20 @@ func (l *runList) around(s Span, margin int, buf []Run) []Run {
 			return before < margin && !scan.sawPrevious
 		}, &l.hint)
 	}
-	if before > margin {
-		runs = runs[:copy(runs, runs[before-margin:])]
+	first, marked := max(0, before-margin), l.markedThrough(s.Cell)
+	for first < len(runs) && runs[first].Position <= marked {
+		first++
+	}
+	if first > 0 {
+		runs = runs[:copy(runs, runs[first:])]
 	}
 	return runs
 }
 
-// replace takes out the runs in s, which the caller has just read, and puts packed runs in their stead.
-func (l *runList) replace(s Span, runs []Run, packed string) {
-	old, last := make([]page, 0, 4), s.first()
-	if len(runs) > 0 {
-		last = runs[len(runs)-1].Place
-	}
-	l.pages.AscendHint(page{last: s.first()}, func(p page) bool {
+// splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
+func (l *runList) splice(first, last Place, packed string) {
+	old := make([]page, 0, 4)
+	l.pages.AscendHint(page{last: first}, func(p page) bool {
 		old = append(old, p)
 		return p.last.before(&last)
 	}, &l.hint)
@@ -179,12 +193,9 @@ func (l *runList) replace(s Span, runs []Run, packed string) {
 		}
 	}
 	var head, tail, next string
-	if len(runs) > 0 {
-		last := &runs[len(runs)-1]
-		head, tail = old[0].before(runs[0].onward), last.onward[len(last.record):]
-	} else if len(old) > 0 {
-		tail = old[0].from(s.first())
-		head = old[0].before(tail)
+	if len(old) > 0 {
+		head = old[0].before(old[0].from(first))
+		tail = old[len(old)-1].from(Place{last.Cell, last.Position + 1})
 	}
 	l.sum += sumRecords(packed)
 	for i, p := range old {

@@ -44,7 +44,7 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 			for _, at := range added {
 				packed = pack(packed, at)
 			}
-			list.replace(s, list.around(s, 0, nil), string(packed))
+			list.splice(s.first(), s.last(), string(packed))
 			want = slices.DeleteFunc(want, func(at Place) bool { return at.Cell == s.Cell && s.Holds(at.Position) })
 			i := slices.IndexFunc(want, s.first().Less)
 			if i < 0 {
@@ -66,7 +66,7 @@ func placesOf(runs []Run) (places []Place) {
 }
 
 func allPlaces(l runList) (places []Place) {
-	for run := range l.from(firstPlace) {
+	for run := range l.stored(firstPlace) {
 		places = append(places, run.Place)
 	}
 	return places

@@ -37,7 +37,11 @@ func TestScripts(t *testing.T) {
 				image := c.Table(filter.GetTable()).Image()
 				fmt.Fprintf(&out, "version %d, backlog %d\n", image.version, image.Backlog())
 				image.List(filter, func(run *tampv1.Run) bool {
-					fmt.Fprintln(&out, describeRun(run))
+					fmt.Fprint(&out, describeRun(run))
+					if d.HasArg("written") {
+						fmt.Fprint(&out, ", written ", run.GetWritten())
+					}
+					fmt.Fprintln(&out)
 					return true
 				})
 			case "garbage":

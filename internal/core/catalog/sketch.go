@@ -50,9 +50,9 @@ func (im *Image) eachCell(visit func(cellSize)) {
 		cell cellSize
 		key  []byte
 	)
-	im.runs.pages.Scan(func(p page) bool {
-		prefetch(p.data[:min(len(p.data), maxPageBytes)])
-		for rest := p.data; rest != ""; {
+	im.packedIn(&tampv1.Cells{}, func(packed string) bool {
+		prefetch(packed[:min(len(packed), maxPageBytes)])
+		for rest := packed; rest != ""; {
 			r := firstRecord(rest)
 			rest = rest[len(r.s):]
 			if cell.depth == 0 || !r.skip(key) {
@@ -131,8 +131,8 @@ func countCell(s *tampv1.Sketch, depth uint64) {
 // sketchCell also enters each run that it shows under its position.
 func (im *Image) sketchCell(cell cellSize, shown map[uint64]*tampv1.RunSketch) *tampv1.CellSketch {
 	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.depth, Bytes: cell.bytes}
-	for run := range im.runs.from(Place{Cell: cell.Cell}) {
-		if run.Cell != cell.Cell || len(out.Runs) == sketchRuns {
+	for run := range im.RunsIn(cell.Cell) {
+		if len(out.Runs) == sketchRuns {
 			break
 		}
 		sketch := &tampv1.RunSketch{Bytes: run.Bytes, Files: run.Facts().Files, State: tampv1.RunState_RUN_STATE_FREE}

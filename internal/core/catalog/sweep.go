@@ -79,9 +79,9 @@ func (s *Sweep) Orphans(paths []string) []string {
 	return orphans
 }
 
-// known yields every file that is live, kept for a backup or waiting as garbage.
+// known yields every file that is live, marked, kept for a backup or waiting as garbage.
 func (t *tableState) known(yield func(origin, string) bool) {
-	for run := range t.Runs {
+	for run := range t.runs.stored(firstPlace) {
 		for f := range run.files() {
 			if !yield(f.origin, f.name) {
 				return

@@ -32,6 +32,7 @@ type Table struct {
 type tableState struct {
 	folder
 	spec           *tampv1.TableSpec // Replaced, never changed.
+	incarnation    uint32            // The catalog's.
 	version        uint64
 	revision       uint64
 	lastPosition   uint64
@@ -95,15 +96,30 @@ func (t *tableState) Bytes() uint64 { return t.size.bytes }
 func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
 
 // Runs yields every live run, in a listing's order. The Run is reused.
-func (t *tableState) Runs(yield func(*Run) bool) { t.runs.from(firstPlace)(yield) }
+func (t *tableState) Runs(yield func(*Run) bool) {
+	for run := range t.runs.stored(firstPlace) {
+		if t.Live(run) && !yield(run) {
+			return
+		}
+	}
+}
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 func (t *Table) Around(s Span, margin int, buf []Run) []Run {
 	return t.runs.around(s, margin, buf)
 }
 
-// RunsFrom yields the runs at or after a place, in a listing's order. The Run is reused.
-func (t *tableState) RunsFrom(at Place) func(yield func(*Run) bool) { return t.runs.from(at) }
+// StoredFrom yields the runs at or after a place, in a listing's order. So that a caller can bound its work,
+// it also yields the dropped runs that are not tidied yet. The Run is reused.
+func (t *tableState) StoredFrom(at Place) func(yield func(*Run) bool) { return t.runs.stored(at) }
+
+// Live reports whether a run from StoredFrom has not been dropped.
+func (t *tableState) Live(run *Run) bool { return run.Position > t.runs.markedThrough(run.Cell) }
+
+// RunsIn yields the live runs of a cell, oldest first. The Run is reused.
+func (t *tableState) RunsIn(cell Cell) func(yield func(*Run) bool) {
+	return t.runs.inCell(Place{Cell: cell})
+}
 
 // Newest returns the facts of a cell's newest run, if it has any.
 func (t *Table) Newest(cell Cell) (Facts, bool) {
@@ -117,7 +133,7 @@ func (t *Table) Newest(cell Cell) (Facts, bool) {
 
 // IsOldest reports whether no run of its cell is before a place.
 func (t *Table) IsOldest(at Place) bool {
-	for run := range t.runs.from(Place{Cell: at.Cell}) {
+	for run := range t.RunsIn(at.Cell) {
 		return !run.Less(at)
 	}
 	return true
@@ -137,7 +153,7 @@ func (t *Table) Reserved(position uint64) bool { return t.reserved.Has(position)
 // Info describes the table.
 func (t *tableState) Info() *tampv1.Table {
 	return &tampv1.Table{
-		Id: t.table, Spec: t.spec, Version: t.version,
+		Id: t.table, Incarnation: t.incarnation, Spec: t.spec, Version: t.version,
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
@@ -150,7 +166,12 @@ func (t *tableState) Info() *tampv1.Table {
 // measure counts from scratch what the table keeps running totals of.
 func (t *tableState) measure() (s size, pairs int64) {
 	var counter pairCounter
-	for run := range t.Runs {
+	over := -1
+	for run := range t.runs.stored(firstPlace) {
+		// A run that came after a mark is in no pair with one under it.
+		if m := t.runs.markOver(run.Place); m != over {
+			over, counter.weight = m, Weight{}
+		}
 		facts := run.Facts()
 		s.add(run, &facts)
 		counter.see(t, run, &facts)
@@ -171,7 +192,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 
 func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
-		folder: folder{c.settings.GetRoot(), id}, spec: spec,
+		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(),
 		runs: newRunList(), producers: newProducers(),
 	}}
 	c.tables[id] = t
@@ -220,9 +241,7 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
 // replaceAmong is replaceRuns for a caller that has just read the runs in s and their neighbours.
 func (c *Catalog) replaceAmong(t *Table, s Span, old []Run, packed []byte) []Run {
 	c.raiseVersion(t)
-	if t.history != nil {
-		t.history.record(t, s)
-	}
+	t.history.record(t, s)
 	first, end := 0, len(old)
 	if first < end && old[first].Position < s.First {
 		first++
@@ -241,7 +260,7 @@ func (c *Catalog) replaceAmong(t *Table, s Span, old []Run, packed []byte) []Run
 	sizeAfter, pairsAfter := t.measureRuns(runs)
 	// The difference may wrap around, and the sum is right all the same.
 	c.setSize(t, t.size.minus(sizeBefore.minus(sizeAfter)), t.pairs-pairsBefore+pairsAfter)
-	t.runs.replace(s, old[first:end], added)
+	t.runs.splice(s.first(), s.last(), added)
 	c.newRuns = runs
 	return runs
 }

@@ -39,7 +39,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	switch {
 	case t.lastPosition != t.importedRuns:
 		use = "it has been written to"
-	case t.size.runs != t.importedRuns || t.garbage.last > 0 || len(t.kept) > 0:
+	case t.size.runs != t.importedRuns || t.garbage.last > 0 || len(t.kept) > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
 	case t.pins.Len() > 0:
 		use = "a reader has it pinned"
@@ -58,6 +58,7 @@ func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
 		c.ledger.set(undoMark(id), ledgerEntry{table: id})
 		c.touch(t)
 		t.runs = newRunList() // So that the drop finds no file to make garbage of.
+		c.setSize(t, size{}, 0)
 		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
 	}
 	return &wire.Outcome{Table: table}

@@ -141,6 +141,9 @@ func (p *picker) hasTombstones() bool {
 
 // explainRest says why a table that waits for nothing has the runs that it has.
 func (d *Dispatcher) explainRest(t *table) string {
+	if t.Tidying() {
+		return "a large drop is being tidied, which takes a few seconds"
+	}
 	p := picker{Dispatcher: d, table: t, cuts: true}
 	var previous seenRun
 	several, read := false, 0

@@ -344,10 +344,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 	}
 	stretch, fromOldest := p.view[:0], true
 	defer func() { p.view = stretch }()
-	for run := range t.RunsFrom(catalog.Place{Cell: p.cell.Cell}) {
-		if run.Cell != p.cell.Cell {
-			break
-		}
+	for run := range t.RunsIn(p.cell.Cell) {
 		if forced && !t.Forced(run.Place) {
 			// Runs that came after the request are left to the other rules.
 			if runs := p.newest(stretch); p.worthwhile(runs) {

@@ -94,14 +94,16 @@ func (d *Dispatcher) scanStep() {
 }
 
 func (d *Dispatcher) scanTurn(s *scan) (read int, done bool) {
-	for run := range s.table.RunsFrom(s.next) {
+	for run := range s.table.StoredFrom(s.next) {
 		if read == scanTurnRuns {
 			s.next = run.Place
 			return read, false
 		}
 		read++
 		if run.In(s.cells) {
-			d.scanRun(s, run)
+			if s.table.Live(run) {
+				d.scanRun(s, run)
+			}
 		} else if s.cells.Partition != nil {
 			break // It is past the last window of the only partition.
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -37,11 +38,26 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
+	s.locateRemoval(ctx, req)
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 	if err == nil && req.Exported != nil {
 		err = s.recordExport(ctx, outcome.GetTable())
 	}
 	return outcome.GetTable(), err
+}
+
+// locateRemoval searches for a file to remove, so that every replica's loop need not. If this node cannot read
+// the table, they do.
+func (s *Service) locateRemoval(ctx context.Context, req *tampv1.AlterTableRequest) {
+	genesis := s.node.Genesis()
+	if req.Remove == nil || req.Remove.In != nil || genesis == nil {
+		return
+	}
+	var image *catalog.Image
+	err := s.withTable(ctx, catalog.ShardOf(req.Table, genesis.Shards), req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
+	if err == nil {
+		req.Remove.In = image.Locate(req.Remove.Path)
+	}
 }
 
 // checkAll keeps a bound that was left out, or is null, from widening a drop to the whole table.

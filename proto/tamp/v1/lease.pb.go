@@ -102,6 +102,9 @@ const (
 	VerdictKind_VERDICT_KIND_TOO_OLD VerdictKind = 6
 	// The lease is open and was renewed.
 	VerdictKind_VERDICT_KIND_RENEWED VerdictKind = 7
+	// A cell that the commit would replace has changed since it was read. The reason names it. Nothing
+	// changed, and the lease stays open.
+	VerdictKind_VERDICT_KIND_CONFLICT VerdictKind = 8
 )
 
 // Enum value maps for VerdictKind.
@@ -115,6 +118,7 @@ var (
 		5: "VERDICT_KIND_LATE",
 		6: "VERDICT_KIND_TOO_OLD",
 		7: "VERDICT_KIND_RENEWED",
+		8: "VERDICT_KIND_CONFLICT",
 	}
 	VerdictKind_value = map[string]int32{
 		"VERDICT_KIND_UNSPECIFIED":       0,
@@ -125,6 +129,7 @@ var (
 		"VERDICT_KIND_LATE":              5,
 		"VERDICT_KIND_TOO_OLD":           6,
 		"VERDICT_KIND_RENEWED":           7,
+		"VERDICT_KIND_CONFLICT":          8,
 	}
 )
 
@@ -943,7 +948,9 @@ type CommitRequest struct {
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Optional, for an ingest of one run: the path of a file of a quarantined run. The new run takes that
 	// run's place, and must have the same rows.
-	Replaces      string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Optional, for an ingest: cells whose rows go in the same version in which its runs come.
+	Replace       *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1027,147 @@ func (x *CommitRequest) GetReplaces() string {
 	return ""
 }
 
+func (x *CommitRequest) GetReplace() *Replacement {
+	if x != nil {
+		return x.Replace
+	}
+	return nil
+}
+
+// Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
+// exactly these cells still have runs, and none was written to since. Merges do not count as writes.
+type Replacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the listing's table.
+	TableId     uint64 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Incarnation uint32 `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The listing's filters. Required, even if it is empty for the whole table.
+	Cells *Cells `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Every cell of the listing, in its order. At most 10,000, with at most 50,000 runs.
+	Read          []*CellVersion `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Replacement) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Replacement) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Replacement) GetCells() *Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Replacement) GetRead() []*CellVersion {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type CellVersion struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window    int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	// The greatest among its runs.
+	Written       uint64 `protobuf:"varint,3,opt,name=written,proto3" json:"written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellVersion) Reset() {
+	*x = CellVersion{}
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellVersion) ProtoMessage() {}
+
+func (x *CellVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellVersion.ProtoReflect.Descriptor instead.
+func (*CellVersion) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CellVersion) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *CellVersion) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *CellVersion) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1032,7 +1180,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1192,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1205,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseRequest) GetToken() *Token {
@@ -1103,7 +1251,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1263,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1276,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetKind() VerdictKind {
@@ -1175,7 +1323,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1335,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_lease_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1348,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -1294,14 +1442,24 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xd1\x01\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\x81\x02\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
 	"\x05drops\x18\x03 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplaces\"\x96\x01\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
+	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x9a\x01\n" +
+	"\vReplacement\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
+	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12(\n" +
+	"\x04read\x18\x04 \x03(\v2\x14.tamp.v1.CellVersionR\x04read\"]\n" +
+	"\vCellVersion\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x18\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\"\x96\x01\n" +
 	"\x0eReleaseRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12+\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
@@ -1325,7 +1483,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x14RELEASE_CAUSE_FAILED\x10\x02\x12\x1b\n" +
 	"\x17RELEASE_CAUSE_BAD_INPUT\x10\x03\x12\x1e\n" +
 	"\x1aRELEASE_CAUSE_WORKER_FAULT\x10F\x12\"\n" +
-	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\xec\x01\n" +
+	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\x87\x02\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16VERDICT_KIND_COMMITTED\x10\x01\x12\"\n" +
@@ -1334,7 +1492,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x16VERDICT_KIND_DUPLICATE\x10\x04\x12\x15\n" +
 	"\x11VERDICT_KIND_LATE\x10\x05\x12\x18\n" +
 	"\x14VERDICT_KIND_TOO_OLD\x10\x06\x12\x18\n" +
-	"\x14VERDICT_KIND_RENEWED\x10\a*\x87\x02\n" +
+	"\x14VERDICT_KIND_RENEWED\x10\a\x12\x19\n" +
+	"\x15VERDICT_KIND_CONFLICT\x10\b*\x87\x02\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_CODE_BAD_REQUEST\x10\x01\x12\x1a\n" +
@@ -1359,7 +1518,7 @@ func file_proto_tamp_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proto_tamp_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proto_tamp_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(ReleaseCause)(0),          // 0: tamp.v1.ReleaseCause
 	(VerdictKind)(0),           // 1: tamp.v1.VerdictKind
@@ -1375,32 +1534,38 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*RenewRequest)(nil),       // 11: tamp.v1.RenewRequest
 	(*Drops)(nil),              // 12: tamp.v1.Drops
 	(*CommitRequest)(nil),      // 13: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),     // 14: tamp.v1.ReleaseRequest
-	(*Verdict)(nil),            // 15: tamp.v1.Verdict
-	(*Refusal)(nil),            // 16: tamp.v1.Refusal
-	(*TableSpec)(nil),          // 17: tamp.v1.TableSpec
-	(*Store)(nil),              // 18: tamp.v1.Store
-	(*Run)(nil),                // 19: tamp.v1.Run
+	(*Replacement)(nil),        // 14: tamp.v1.Replacement
+	(*CellVersion)(nil),        // 15: tamp.v1.CellVersion
+	(*ReleaseRequest)(nil),     // 16: tamp.v1.ReleaseRequest
+	(*Verdict)(nil),            // 17: tamp.v1.Verdict
+	(*Refusal)(nil),            // 18: tamp.v1.Refusal
+	(*TableSpec)(nil),          // 19: tamp.v1.TableSpec
+	(*Store)(nil),              // 20: tamp.v1.Store
+	(*Run)(nil),                // 21: tamp.v1.Run
+	(*Cells)(nil),              // 22: tamp.v1.Cells
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
-	17, // 1: tamp.v1.Lease.table:type_name -> tamp.v1.TableSpec
+	19, // 1: tamp.v1.Lease.table:type_name -> tamp.v1.TableSpec
 	5,  // 2: tamp.v1.Lease.job:type_name -> tamp.v1.Job
-	18, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
-	19, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
+	20, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
+	21, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
 	3,  // 5: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
 	3,  // 6: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
-	19, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
+	21, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
 	12, // 8: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
-	3,  // 9: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 10: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 11: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 12: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 9: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
+	22, // 10: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
+	15, // 11: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
+	3,  // 12: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 13: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 14: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 15: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1416,7 +1581,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_lease_proto_rawDesc), len(file_proto_tamp_v1_lease_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -373,6 +373,8 @@ type Table struct {
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
+	// Ids and versions may be given again after a restore or an override, which changes this.
+	Incarnation uint32 `protobuf:"fixed32,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
 	UntimedRuns   uint64 `protobuf:"varint,70,opt,name=untimed_runs,json=untimedRuns,proto3" json:"untimed_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -540,6 +542,13 @@ func (x *Table) GetExported() bool {
 		return x.Exported
 	}
 	return false
+}
+
+func (x *Table) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *Table) GetUntimedRuns() uint64 {
@@ -892,7 +901,10 @@ type Run struct {
 	// Set by Tamp. Within a cell, a higher position is newer.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by Tamp, in a listing: the build of the worker that merged it, if that named one.
-	Build         string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	// Set by Tamp, in a listing. The greatest among a cell's runs is the cell's "written": the table's version at the
+	// cell's last change other than a merge. It is 0 for rows that the first release stored.
+	Written       uint64 `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +972,13 @@ func (x *Run) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *Run) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 // The shape of one version of a table, in a bounded size. A cell's depth is its number of runs.
@@ -1204,7 +1223,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xfe\x04\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xa0\x05\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1226,7 +1245,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
-	"\bexported\x18\x10 \x01(\bR\bexported\x12!\n" +
+	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +
+	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
@@ -1266,13 +1286,14 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\t_checksumB\x10\n" +
 	"\x0e_column_digestB\r\n" +
 	"\v_tombstonesB\b\n" +
-	"\x06_build\"\x92\x01\n" +
+	"\x06_build\"\xac\x01\n" +
 	"\x03Run\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tamp.v1.FileR\x05files\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\tR\x05build\"\x99\x01\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\x12\x18\n" +
+	"\awritten\x18\x06 \x01(\x04R\awritten\"\x99\x01\n" +
 	"\x06Sketch\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +

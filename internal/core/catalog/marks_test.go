@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// finishTidying returns the longest time that an entry took.
+func (c *backedUp) finishTidying() (longest time.Duration) {
+	for c.Tidying() {
+		start := time.Now()
+		c.Apply(&wire.Entry{})
+		longest = max(longest, time.Since(start))
+	}
+	return longest
+}
+
+// ingestInto returns the commit of a run in each cell, and their paths.
+func (c *backedUp) ingestInto(cells []Cell) (*tampv1.CommitRequest, []string) {
+	req := &tampv1.CommitRequest{Token: c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease().GetToken()}
+	var paths []string
+	for i, cell := range cells {
+		paths = append(paths, fmt.Sprint(Prefix("tamp", MaxShards, req.Token), i))
+		req.Runs = append(req.Runs, &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{{Path: paths[i], Bytes: 1, Rows: 1}}})
+	}
+	return req, paths
+}
+
+func commitOf(req *tampv1.CommitRequest) *wire.Command {
+	return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
+}
+
+func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
+	marked := 0
+	for seed := range uint64(4) {
+		c, random := newBackedUp(), rand.New(rand.NewPCG(seed, 0))
+		anyCell := func() Cell { return Cell{fmt.Sprint(random.IntN(600)), random.Int64N(3)} }
+		live, backedUp, all := map[string]Cell{}, map[string]bool{}, 0
+		follower := c.Follow(c.Table("t"), Cursor{})
+		for step := range uint64(24) {
+			cells := make([]Cell, 1500)
+			for i := range cells {
+				cells[i] = anyCell()
+			}
+			req, paths := c.ingestInto(cells)
+			// A drop of a window visits every partition, so two of them are more than an entry's budget.
+			var commands []*wire.Command
+			for i := range uint64(random.IntN(3)) {
+				cell := anyCell()
+				drop := []*tampv1.Cells{{MaxWindow: &cell.Window}, {MinWindow: &cell.Window, MaxWindow: &cell.Window}, {Partition: &cell.Partition}}[random.IntN(3)]
+				commands = append(commands, dropOf(c, drop))
+				commands[i].GetAlterTable().Revision += i
+				maps.DeleteFunc(live, func(_ string, in Cell) bool { return in.In(drop) })
+			}
+			commands = append(commands, commitOf(req))
+			for i, path := range paths {
+				live[path] = cells[i]
+			}
+			all += len(paths)
+			if random.IntN(6) == 0 {
+				commands = append(commands, stepOf(wire.BackupStep_KIND_BEGIN, c.Backups().Last+1), stepOf(wire.BackupStep_KIND_COMPLETE, c.Backups().Last+1))
+				for path := range live {
+					backedUp[path] = true
+				}
+			}
+			c.do(commands...)
+
+			if listed, _ := liveIn(c.Catalog); !slices.Equal(slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(live))) {
+				t.Fatalf("seed %d, step %d: %d files are listed, not %d", seed, step, len(listed), len(live))
+			}
+			if follower = c.Follow(c.Table("t"), follower.Cursor); c.Tidying() {
+				marked++
+				c.Catalog = reloaded(t, c.Catalog)
+				if known := len(slices.Collect(c.Table("t").Known)); known != all || (len(commands) > 3 && follower.ChangesOnly) {
+					t.Fatalf("seed %d, step %d: the sweep knows %d files of %d, or a follower was not told", seed, step, known, all)
+				}
+			}
+		}
+		version := c.Table("t").version
+		c.finishTidying()
+		maps.DeleteFunc(backedUp, func(path string, _ bool) bool { _, isLive := live[path]; return isLive })
+		want := gauges{files: int64(len(live)), kept: int64(len(backedUp)), garbage: int64(all - len(live) - len(backedUp))}
+		if got := reloaded(t, c.Catalog).gauges; got.files != want.files || got.kept != want.kept || got.garbage != want.garbage || c.Table("t").version != version {
+			t.Fatalf("seed %d: the catalog has %+v, not %+v, or tidying made a version", seed, got, want)
+		}
+	}
+	if marked < 10 {
+		t.Errorf("only %d steps left a mark", marked)
+	}
+}
+
+func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
+	const runs = 3 * tidyRunsPerEntry
+	c := newBackedUp()
+	c.fill(runs, runs)
+	running := c.beginJob([]uint64{runs - 3, runs - 2})
+	grant := &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: []uint64{runs - 1, runs}}}}
+	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{dropOf(c, &tampv1.Cells{}), running, grant}})
+	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Tidying() {
+		t.Fatalf("under a mark, a result got %v and a grant %v", outcomes[1], outcomes[2])
+	}
+	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}})
+	c.Catalog = reloaded(t, c.Catalog)
+	c.finishTidying()
+	if c.GarbageFiles() != runs || c.spent.Len() > 0 || c.Check() != nil {
+		t.Errorf("%d of %d files are garbage, or the table is spent (%v)", c.GarbageFiles(), runs, c.Check())
+	}
+}
+
+// BenchmarkLongestApply reports the longest that one entry holds the loop, for changes to a table of 2 million runs.
+func BenchmarkLongestApply(b *testing.B) {
+	const runs = 2_000_000
+	alter := func(change *tampv1.AlterTableRequest) *wire.Command {
+		change.Table, change.Id = "t", MaxShards
+		return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: change}}
+	}
+	for _, change := range []struct {
+		name string
+		cmd  *wire.Command
+	}{
+		{"drop table", &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}}},
+		{"cutoff", alter(&tampv1.AlterTableRequest{Retention: &tampv1.Retention{Seconds: 1, Cutoff: runs}})},
+		{"policy", alter(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{FanIn: 4}})},
+	} {
+		for _, perCell := range []int{2, runs} {
+			b.Run(fmt.Sprintf("%s/%d a cell", change.name, perCell), func(b *testing.B) {
+				var longest time.Duration
+				for b.Loop() {
+					b.StopTimer()
+					c := newBackedUp()
+					c.fill(runs, perCell)
+					b.StartTimer()
+					start := time.Now()
+					if outcome := c.do(change.cmd); outcome.GetRefusal() != nil {
+						b.Fatal(outcome)
+					}
+					longest = max(longest, time.Since(start), c.finishTidying())
+				}
+				b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+			})
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A commit may replace cells that its writer has read. The guard is each cell's "written": the version of its last
+// change other than a merge. A position would not do, since a merge gives late rows an older one.
+//
+// A cell has no record of its own. Each run has the version that added it, a merge's runs take the greatest of their
+// inputs', and the cell's is the greatest among its runs.
+
+// The guard is checked in one step, so its size is bounded.
+const (
+	maxReplacedCells = 10_000
+	maxReplacedRuns  = 50_000
+	// Each partition in the range costs a search or two, whether or not it has a window there.
+	maxReplacementSeeks = 2*maxReplacedCells + 1
+)
+
+func checkReplacement(req *tampv1.CommitRequest) error {
+	r := req.GetReplace()
+	switch {
+	case r == nil:
+		return nil
+	case r.GetTableId() == 0 || r.GetCells() == nil:
+		return errors.New("replacing cells needs the id and the incarnation of the table that was read, and the range of the cells")
+	case req.GetReplaces() != "":
+		return errors.New("a commit replaces either cells or a quarantined run, not both")
+	}
+	for i, read := range r.GetRead() {
+		if cell := cellRead(read); !cell.In(r.GetCells()) || (i > 0 && cellRead(r.GetRead()[i-1]).Compare(cell) >= 0) {
+			return fmt.Errorf("%s is outside the cells to replace, or out of order: give each cell of the listing once, in its order", cell.describe())
+		}
+	}
+	return cmp.Or(checkCells(r.GetCells()), atMost("the number of cells to replace", len(r.GetRead()), maxReplacedCells))
+}
+
+func cellRead(read *tampv1.CellVersion) Cell { return Cell{read.GetPartition(), read.GetWindow()} }
+
+func conflict(format string, args ...any) *wire.Outcome {
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_CONFLICT, 0, fmt.Sprintf(format, args...))
+}
+
+// judgeReplacement returns nil if the cells are as they were read, and otherwise the answer.
+func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
+	if r.GetTableId() != t.table || r.GetIncarnation() != t.incarnation {
+		return conflict("the cells were read from another table, or before a restore or an override: read them again")
+	}
+	now, ok := t.cellVersions(r.GetCells())
+	if !ok {
+		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, maxReplacedCells)
+	}
+	for i, read := range r.GetRead() {
+		cell := cellRead(read)
+		switch {
+		case i == len(now) || now[i].Compare(cell) > 0:
+			return conflict("%s was emptied after it was read: read the cells again", cell.describe())
+		case now[i].Cell != cell || now[i].written != read.GetWritten():
+			return now[i].conflict()
+		}
+	}
+	if len(now) > len(r.GetRead()) {
+		return now[len(r.GetRead())].conflict()
+	}
+	return nil
+}
+
+type cellVersion struct {
+	Cell
+	written uint64
+}
+
+func (v cellVersion) conflict() *wire.Outcome {
+	return conflict("%s was written to at version %d, after it was read: read the cells again", v.describe(), v.written)
+}
+
+// cellVersions reports false if that would take too long.
+func (t *Table) cellVersions(cells *tampv1.Cells) (versions []cellVersion, ok bool) {
+	runs := 0
+	visit := func(run *Run) bool {
+		if t.Live(run) {
+			if len(versions) == 0 || versions[len(versions)-1].Cell != run.Cell {
+				versions = append(versions, cellVersion{Cell: run.Cell})
+			}
+			last := &versions[len(versions)-1]
+			last.written = max(last.written, run.Facts().Written)
+		}
+		runs++
+		return runs <= maxReplacedRuns
+	}
+	next, more := firstPlaceIn(cells), true
+	for seeks := 0; more && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
+		next, more = t.runs.stretch(cells, math.MaxUint64, next, visit)
+	}
+	return versions, !more
+}
+
+// dropReplaced precedes the adding of a result's runs.
+func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from origin) {
+	if len(req.GetReplace().GetRead()) == 0 {
+		return
+	}
+	m := mark{cells: req.GetReplace().GetCells()}
+	if packed := req.GetRuns(); packed != "" {
+		m.output, m.from = Place{firstCell(packed).Detached(), t.lastPosition + 1}, from
+	}
+	c.dropMarked(t, m)
+}
+
+func (a Cell) describe() string {
+	return fmt.Sprintf("the cell of partition %q and window %d", a.Partition, a.Window)
+}
