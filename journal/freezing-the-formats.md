@@ -1,5 +1,7 @@
 # Freezing the formats
 
+**Partly overturned.** The rule of every field now covers only level 0, which is frozen: see [levels](levels.md). The samples stand.
+
 Every release must open what earlier ones stored. A stored sample shows that only for what it happens to contain.
 
 | What a sample must have | Found |
