@@ -3,17 +3,29 @@ package wire
 
 import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 
-// Token returns the token that a command acts on, or nil.
-func (x *Command) Token() *tampv1.Token {
+// A Token is a tampv1.Token as a value, which costs no allocation.
+type Token struct {
+	Incarnation, Shard       uint32
+	Counter, Table, Revision uint64
+}
+
+// TokenOf converts a token, which may be nil.
+func TokenOf(t *tampv1.Token) Token {
+	return Token{t.GetIncarnation(), t.GetShard(), t.GetCounter(), t.GetTableId(), t.GetRevision()}
+}
+
+// Token returns the token that a command acts on, if it has one.
+func (x *Command) Token() (Token, bool) {
 	switch op := x.GetOp().(type) {
 	case *Command_Result:
-		return op.Result.GetToken()
+		r := packedReader{rest: op.Result}
+		return r.token(), true
 	case *Command_Renew:
-		return op.Renew.GetToken()
+		return TokenOf(op.Renew.GetToken()), true
 	case *Command_Release:
-		return op.Release.GetToken()
+		return TokenOf(op.Release.GetToken()), true
 	}
-	return nil
+	return Token{}, false
 }
 
 // TableName returns the table that a command names, or "".

@@ -23,6 +23,7 @@ const (
 )
 
 // One log entry. A table's commands in it are that table's share: one transaction, one new version.
+// It is stored as entry.go says, not as this message.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shard time. It never falls.
@@ -171,13 +172,13 @@ func (x *Command) GetOp() isCommand_Op {
 	return nil
 }
 
-func (x *Command) GetResult() *Result {
+func (x *Command) GetResult() string {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Result); ok {
 			return x.Result
 		}
 	}
-	return nil
+	return ""
 }
 
 func (x *Command) GetRenew() *v1.RenewRequest {
@@ -456,7 +457,8 @@ type isCommand_Op interface {
 
 type Command_Result struct {
 	// From clients.
-	Result *Result `protobuf:"bytes,14,opt,name=result,proto3,oneof"`
+	// A packed Result: see result.go. Not UTF-8.
+	Result string `protobuf:"bytes,14,opt,name=result,proto3,oneof"`
 }
 
 type Command_Renew struct {
@@ -652,12 +654,13 @@ func (*Command_ReleaseUnneeded) isCommand_Op() {}
 
 func (*Command_SubmitJob) isCommand_Op() {}
 
-// A commit, checked and packed as far as that needs no state.
+// A commit, checked as far as that needs no state.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *v1.Token              `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	// What every path starts with.
-	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// With the token, these make the prefix that every path starts with. The table is 0 if there is no path.
+	Root  string `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Table uint64 `protobuf:"varint,11,opt,name=table,proto3" json:"table,omitempty"`
 	// Packed, with no position or origin yet. Not UTF-8.
 	Runs string `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
 	// Tells a retry from a different result.
@@ -710,11 +713,18 @@ func (x *Result) GetToken() *v1.Token {
 	return nil
 }
 
-func (x *Result) GetPrefix() string {
+func (x *Result) GetRoot() string {
 	if x != nil {
-		return x.Prefix
+		return x.Root
 	}
 	return ""
+}
+
+func (x *Result) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
 }
 
 func (x *Result) GetRuns() string {
@@ -1666,10 +1676,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x95\x0e\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x82\x0e\n" +
 	"\aCommand\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12+\n" +
-	"\x06result\x18\x0e \x01(\v2\x11.tamp.wire.ResultH\x00R\x06result\x12-\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x18\n" +
+	"\x06result\x18\x0e \x01(\tH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
 	"\fbegin_ingest\x18\x05 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
@@ -1709,10 +1719,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03\"\xbc\x02\n" +
+	"\x02opJ\x04\b\x02\x10\x03\"\xce\x02\n" +
 	"\x06Result\x12$\n" +
-	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +
+	"\x05table\x18\v \x01(\x04R\x05table\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\tR\x04runs\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05fault\x18\x05 \x01(\tR\x05fault\x12$\n" +
@@ -1847,50 +1858,49 @@ var file_internal_wire_log_proto_goTypes = []any{
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	2,  // 1: tamp.wire.Command.result:type_name -> tamp.wire.Result
-	16, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	17, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	18, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	19, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	20, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	21, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	8,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	9,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	15, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	5,  // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	10, // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	11, // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	22, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	14, // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	23, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	24, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	25, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	26, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	27, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	28, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	29, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	30, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	31, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	13, // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	32, // 28: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	12, // 29: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	33, // 30: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	34, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	35, // 32: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	36, // 33: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	37, // 34: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
-	38, // 35: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 36: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 37: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 38: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	39, // 39: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	16, // 1: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	17, // 2: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	18, // 3: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	19, // 4: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	20, // 5: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	21, // 6: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	3,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	4,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	8,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	9,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	15, // 11: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	5,  // 12: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	10, // 13: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	11, // 14: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	22, // 15: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	14, // 16: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	23, // 17: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	24, // 18: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	25, // 19: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	26, // 20: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	27, // 21: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	28, // 22: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	29, // 23: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	30, // 24: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	31, // 25: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	13, // 26: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	32, // 27: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	12, // 28: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	33, // 29: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	34, // 30: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	35, // 31: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	36, // 32: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	37, // 33: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
+	38, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	39, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

@@ -105,6 +105,7 @@ type Catalog struct {
 	files          []file      // Scratch.
 	buf            []byte      // Scratch.
 	leavingRuns    leavingRuns // Scratch.
+	result         wire.Result // Scratch.
 	spending       lease       // Scratch.
 }
 
@@ -151,30 +152,45 @@ func ShardOf(table string, shards uint32) uint32 {
 
 // Apply applies an entry and returns an outcome for each command. Commands have passed Check.
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
-	c.entries++
-	c.checkpointBefore(e.GetTimeMs())
-	c.timeMs = max(c.timeMs, e.GetTimeMs())
-	c.ageMs = max(c.ageMs, c.timeMs, e.GetAgeMs())
-	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
-	c.followed.forget(c.timeMs)
-	c.forgetSpentTables()
-	c.tidyBudget = tidyRunsPerEntry
+	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
 	for i, cmd := range e.GetCommands() {
 		outcomes[i] = c.apply(cmd)
 	}
+	c.endEntry()
+	return outcomes
+}
+
+// Replay is Apply for a replica that answers nobody, and so need not make the commonest outcomes.
+// It returns how many commands it applied. The state is of no use after an error.
+func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
+	c.unheard = true
+	c.beginEntry(e.TimeMs, e.AgeMs)
+	for cmd := range e.Commands {
+		c.apply(cmd)
+		commands++
+	}
+	c.endEntry()
+	c.unheard = false
+	return commands, e.Err()
+}
+
+func (c *Catalog) beginEntry(timeMs, ageMs int64) {
+	c.entries++
+	c.checkpointBefore(timeMs)
+	c.timeMs = max(c.timeMs, timeMs)
+	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
+	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
+	c.followed.forget(c.timeMs)
+	c.forgetSpentTables()
+	c.tidyBudget = tidyRunsPerEntry
+}
+
+func (c *Catalog) endEntry() {
 	c.tidy()
 	if c.backups.opening != 0 {
 		c.openHolds()
 	}
-	return outcomes
-}
-
-// Replay is Apply for a replica that answers nobody. It spares the making of the commonest outcomes.
-func (c *Catalog) Replay(e *wire.Entry) {
-	c.unheard = true
-	c.Apply(e)
-	c.unheard = false
 }
 
 func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {

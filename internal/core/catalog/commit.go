@@ -6,7 +6,11 @@ import (
 )
 
 // commit judges one result. Nothing changes unless all of it is sound.
-func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
+func (c *Catalog) commit(owner uint64, packed string) *wire.Outcome {
+	result := &c.result
+	if err := result.Unpack(packed); err != nil {
+		return invalid("the result cannot be read: %v", err)
+	}
 	l, earlier, answer := c.findLease(owner, result.GetToken())
 	switch {
 	case earlier.end() == endCommitted && earlier.fingerprint != result.GetFingerprint():
@@ -19,8 +23,8 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return invalid("%s", result.GetFault())
 	}
 	from := origin{c.Incarnation(), l.counter}
-	if c.buf = l.table.appendPrefix(c.buf[:0], from); result.GetPrefix() != "" && result.GetPrefix() != string(c.buf) {
-		return invalid("the paths start with %q, and not with the lease's prefix, %q", result.GetPrefix(), c.buf)
+	if in := (folder{result.GetRoot(), result.GetTable()}); in.table != 0 && in != l.table.folder {
+		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
 	}
 	commit := c.commitIngest
 	if l.job != nil {

@@ -23,7 +23,7 @@ func TestAFileKeepsEveryMixOfItsOptionalFields(t *testing.T) {
 		if mix&8 != 0 {
 			f.Tombstones = new(uint64(3))
 		}
-		packed := packRuns([]*tampv1.Run{{Files: []*tampv1.File{f}}}, 0)
+		packed := string(appendRuns(nil, []*tampv1.Run{{Files: []*tampv1.File{f}}}, 0))
 		if got := Unpack(packed, "", 0)[0].GetFiles()[0]; !proto.Equal(got, f) {
 			t.Errorf("{%v} came back as {%v}", f, got)
 		}
@@ -55,7 +55,7 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 			if digests[1] != 0 {
 				f.ColumnDigest = &digests[1]
 			}
-			return new(sumRuns(packRuns([]*tampv1.Run{{Files: []*tampv1.File{f}}}, 0)))
+			return new(sumRuns(string(appendRuns(nil, []*tampv1.Run{{Files: []*tampv1.File{f}}}, 0))))
 		}
 		job := &Job{Table: &Table{}}
 		if fault := checkConservation(job, side(c.in), side(c.out), nil); (fault == nil) != c.valid {

@@ -140,7 +140,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 }
 
 func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
-	return ledgerEntry{t.table, xxhash.Sum64String(packRuns([]*tampv1.Run{run}, 0))}
+	return ledgerEntry{t.table, xxhash.Sum64String(packImported(run))}
 }
 
 // importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
@@ -175,7 +175,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		c.epoch++
 	}
 	t.importedRuns += uint64(len(fresh))
-	c.addRuns(t, packRuns(fresh, 0), imported)
+	c.addRuns(t, packImported(fresh...), imported)
 	outcome.Table = t.Info()
 	return outcome
 }

@@ -14,7 +14,7 @@ func withJobs(jobs int) *backedUp {
 	c.fill(2*jobs, 2*jobs)
 	for i := range uint64(jobs) {
 		if result := c.beginJob([]uint64{2*i + 1, 2*i + 2}); i%3 == 0 {
-			c.do(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: result.GetResult().GetToken()}}})
+			c.do(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: tokenOf(result)}}})
 		}
 	}
 	return c
@@ -48,4 +48,9 @@ func BenchmarkListJobs(b *testing.B) {
 			}
 		})
 	}
+}
+
+func tokenOf(cmd *wire.Command) *tampv1.Token {
+	token, _ := cmd.Token()
+	return &tampv1.Token{Incarnation: token.Incarnation, Counter: token.Counter}
 }

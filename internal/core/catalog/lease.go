@@ -57,11 +57,11 @@ func (c *Catalog) Overdue(timeMs int64) []uint64 {
 }
 
 // TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
-func (c *Catalog) TableOfToken(token *tampv1.Token) (table uint64, attempt bool) {
-	if l := c.leases.byCounter[token.GetCounter()]; l != nil {
+func (c *Catalog) TableOfToken(token wire.Token) (table uint64, attempt bool) {
+	if l := c.leases.byCounter[token.Counter]; l != nil {
 		return l.table.table, l.job != nil
 	}
-	return token.GetTableId(), false
+	return token.Table, false
 }
 
 // Granted returns the open lease that a claim already has, or nil.
@@ -76,14 +76,14 @@ func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 	return c.describeLease(l)
 }
 
-// Committed returns the outcome of a result whose token has committed, which no later entry changes. Otherwise it returns nil.
-func (c *Catalog) Committed(result *wire.Result) *wire.Outcome {
-	token := result.GetToken()
-	if token == nil || token.GetIncarnation() != c.Incarnation() || token.GetShard() != c.shard ||
-		c.verdicts.lookUp(token.GetCounter()).end() != endCommitted {
+// Committed returns the outcome of a result whose token has committed, which no later entry changes. For any
+// other command it returns nil.
+func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
+	token, _ := cmd.Token()
+	if cmd.GetResult() == "" || token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
 		return nil
 	}
-	return c.commit(0, result)
+	return c.commit(0, cmd.GetResult())
 }
 
 func (c *Catalog) openLease(l *lease) *wire.Outcome {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
@@ -107,7 +108,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 		p.first = p.latest
 	}
 	c.touch(t)
-	t.setProducer(req.GetProducer(), p)
+	t.setProducer(strings.Clone(req.GetProducer()), p) // The name would otherwise keep its whole entry in memory.
 }
 
 func (p producer) save(name string) *wire.Producer {

@@ -14,42 +14,49 @@ import (
 )
 
 // ResultOf does the part of a commit that needs no state, so that it is done once, by the client's own
-// stream, and not on the step loop of every replica.
-func ResultOf(req *tampv1.CommitRequest) *wire.Result {
-	r := &wire.Result{
+// stream, and not on the step loop of every replica. It returns a packed wire.Result, and keeps nothing of req.
+func ResultOf(req *tampv1.CommitRequest) string {
+	// These hold a result of one file, so only the string that is returned is allocated.
+	var runsSpace, packedSpace [512]byte
+	r := wire.Result{
 		Token: req.GetToken(), Drops: req.GetDrops(),
 		Producer: req.GetProducer(), Sequence: req.GetSequence(), Replaces: req.GetReplaces(), Replace: req.GetReplace(),
 	}
-	prefix, err := checkOutputs(req.GetRuns(), req.GetToken())
+	prefix, err := checkOutputs(req.GetRuns(), &r)
 	if err != nil {
 		r.Fault = err.Error()
-		return r
+		return string(wire.AppendResult(nil, &r, nil))
 	}
-	r.Prefix, r.Runs = prefix, packRuns(req.GetRuns(), len(prefix))
+	runs := appendRuns(runsSpace[:0], req.GetRuns(), len(prefix))
 	// The fingerprint is stored, so how it is made must never change.
-	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64String(r.Runs)
-	return r
+	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64(runs)
+	return string(wire.AppendResult(packedSpace[:0], &r, runs))
 }
 
-// packRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
-func packRuns(runs []*tampv1.Run, prefixLen int) string {
-	b := make([]byte, 0, 1024)
+// appendRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
+func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
 	for _, run := range runs {
 		b = appendRun(b, Place{Cell: cellOf(run)}, origin{}, run.GetFiles(), prefixLen)
 	}
-	return string(b)
+	return b
 }
+
+// packImported packs runs whose files' names are their whole paths.
+func packImported(runs ...*tampv1.Run) string { return string(appendRuns(nil, runs, 0)) }
 
 func cellOf(run *tampv1.Run) Cell { return Cell{run.GetPartition(), run.GetWindow()} }
 
 // checkOutputs checks what attempts and ingests have in common, and returns the prefix of their paths.
-func checkOutputs(runs []*tampv1.Run, token *tampv1.Token) (prefix string, err error) {
+// It sets the result's root and table.
+func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error) {
 	paths := make([]string, 0, 16)
 	for _, run := range runs {
 		files := run.GetFiles()
 		for i, f := range files {
 			if len(paths) == 0 {
-				prefix = prefixOf(f.GetPath(), token)
+				var in folder
+				in, prefix = prefixOf(f.GetPath(), r.GetToken())
+				r.Root, r.Table = in.root, in.table
 			}
 			name, ok := strings.CutPrefix(f.GetPath(), prefix)
 			switch {
@@ -74,13 +81,23 @@ func checkOutputs(runs []*tampv1.Run, token *tampv1.Token) (prefix string, err e
 	return prefix, nil
 }
 
-// prefixOf returns as much of a path as could be a token's prefix, or "".
-func prefixOf(path string, token *tampv1.Token) string {
-	end := "/" + strconv.FormatUint(token.GetCounter(), 10) + "-"
-	if at := strings.LastIndex(path, end); at >= 0 {
-		return path[:at+len(end)]
+// prefixOf returns as much of a path as could be a token's prefix, or "", and the folder that it would be in.
+func prefixOf(path string, token *tampv1.Token) (folder, string) {
+	const incarnationBytes = len("/01234567")
+	end := append(strconv.AppendUint(append(make([]byte, 0, 24), '/'), token.GetCounter(), 10), '-')
+	tableEnd := max(strings.LastIndex(path, string(end)), 0)
+	rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
+	if rootEnd < 0 || token.GetCounter() == 0 {
+		return folder{}, ""
 	}
-	return ""
+	// A number that does not parse does not format back to the same path.
+	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
+	in := folder{path[:rootEnd], table}
+	prefix := in.appendPrefix(make([]byte, 0, 128), origin{token.GetIncarnation(), token.GetCounter()})
+	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
+		return folder{}, ""
+	}
+	return in, path[:len(prefix)]
 }
 
 // checkInRun checks that a file has rows, and follows the one before it.

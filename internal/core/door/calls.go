@@ -58,9 +58,9 @@ func badRequest(err error) *tampv1.Refusal {
 
 // shardOf gives shard 0 to a command that names no token or table.
 func shardOf(cmd *wire.Command, shards uint32) uint32 {
-	if token := cmd.Token(); token != nil {
+	if token, ok := cmd.Token(); ok {
 		// Any shard can say of a token that is not its own that it was never issued.
-		return token.GetShard() % shards
+		return token.Shard % shards
 	}
 	if req := cmd.GetTakeBlock(); req != nil {
 		return req.GetShard() % shards

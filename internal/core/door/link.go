@@ -147,7 +147,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 		return
 	}
 	l.remove(o)
-	if o.command.GetResult() != nil {
+	if o.command.GetResult() != "" {
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
 	outcome.Doubtful = o.sends > 1 && outcome.GetRefusal() != nil && mayRefuseItsCopy(o.command)
@@ -157,7 +157,8 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 // mayRefuseItsCopy reports whether a command may have had a lasting effect although a copy of it is refused.
 // A token's verdict is the same for every copy, and a lease that nobody hears of expires.
 func mayRefuseItsCopy(cmd *wire.Command) bool {
-	return cmd.Token() == nil && cmd.GetBeginIngest() == nil && cmd.GetPin() == nil
+	_, hasToken := cmd.Token()
+	return !hasToken && cmd.GetTakeBlock() == nil && cmd.GetBeginIngest() == nil && cmd.GetPin() == nil
 }
 
 func (d *Door) conclude(o *op, outcome *wire.Outcome) {
@@ -224,7 +225,7 @@ func (d *Door) flush(l *link) {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
 				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)
-				bytes += o.command.SizeVT()
+				bytes += o.command.Size()
 			}
 		}
 		d.env.Forward(l.leader, f)

@@ -93,7 +93,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.receiveClaim(r, claim)
 		} else if cmd.GetRenew() != nil {
 			l.renewals = append(l.renewals, r)
-		} else if earlier := l.catalog.Committed(cmd.GetResult()); earlier != nil {
+		} else if earlier := l.catalog.Committed(cmd); earlier != nil {
 			// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
 			l.answer(r, earlier)
 		} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
@@ -103,7 +103,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.answer(r, refusal)
 		} else {
 			l.declined.add(l.now, cmd.GetDecline())
-			l.queue.Add(l.queueOf(cmd), r, cmd.SizeVT())
+			l.queue.Add(l.queueOf(cmd), r, cmd.Size())
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 // queueOf names the queue in which a command waits: its table's id, or 0 if it has none. A table's
 // attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
 func (l *leader) queueOf(cmd *wire.Command) uint64 {
-	if token := cmd.Token(); token != nil {
+	if token, ok := cmd.Token(); ok {
 		table, attempt := l.catalog.TableOfToken(token)
 		if attempt {
 			return table | batcher.Apart
@@ -240,11 +240,15 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 		return requests
 	}
 	queued := map[uint64]bool{}
+	spare := func(r request) {
+		token, _ := r.command.Token()
+		queued[l.catalog.KeptOpenBy(token.Counter)] = true
+	}
 	for r := range l.queue.All {
-		queued[l.catalog.KeptOpenBy(r.command.Token().GetCounter())] = true
+		spare(r)
 	}
 	for _, r := range l.renewals {
-		queued[l.catalog.KeptOpenBy(r.command.Token().GetCounter())] = true
+		spare(r)
 	}
 	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
 	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {

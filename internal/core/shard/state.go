@@ -63,13 +63,12 @@ func (s *State) Replay(data []byte) (commands int, err error) {
 		s.old, s.genesis, s.current = s.levelZero(), nil, false
 		return 0, s.old.Replay(data)
 	}
-	entry, err := wire.DecodeEntry(data)
+	entry, err := wire.ReadEntry(data)
 	if err != nil {
 		return 0, err
 	}
 	s.raiseLevel()
-	s.catalog.Replay(entry)
-	return len(entry.GetCommands()), nil
+	return s.catalog.Replay(entry)
 }
 
 func (s *State) levelZero() *level0.Catalog {

@@ -257,7 +257,11 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 		} else {
 			object, _ := catalog.ParsePath("tamp", run.Files[0].Path)
 			token := &tampv1.Token{Incarnation: object.Incarnation, Shard: c.Shard(), Counter: object.Counter}
-			out = append(out, catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}}).Fingerprint)
+			result := &wire.Result{}
+			if err := result.Unpack(catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})); err != nil {
+				panic(err)
+			}
+			out = append(out, result.Fingerprint)
 		}
 		return true
 	})

@@ -59,7 +59,7 @@ func (s *script) alter(name, change string, args ...any) {
 
 func (s *script) commit(lease *tampv1.Lease, req *tampv1.CommitRequest, window int64, rows ...uint64) {
 	req.Token = lease.Token
-	table, _ := s.TableOfToken(lease.Token)
+	table, _ := s.TableOfToken(wire.TokenOf(lease.Token))
 	prefix := catalog.Prefix("tamp", table, lease.Token)
 	for i, n := range rows {
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: "eu", Window: window, Files: []*tampv1.File{{
