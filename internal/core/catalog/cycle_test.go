@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A cycle makes the log of the whole life of jobs: ten ingests of one file each into a cell of one of
+// 1,000 skewed tables, with tokens from blocks; a grant; its result; and the collector's report.
+type cycle struct {
+	*Catalog
+	random *rand.Rand
+	zipf   *rand.Zipf
+	cells  []*cycleCell
+	next   []*wire.Command
+	// The next unspent token, and how many its block has left.
+	counter, unspent uint64
+	windows          int64
+	log              [][]byte
+}
+
+type cycleCell struct {
+	table     *Table
+	window    int64
+	positions []uint64
+}
+
+func (c *cycle) apply(commands ...*wire.Command) []*wire.Outcome {
+	entry := &wire.Entry{TimeMs: c.timeMs + 1, Commands: commands}
+	c.log = append(c.log, wire.EncodeEntry(entry))
+	return c.Apply(entry)
+}
+
+func (c *cycle) result(token *tampv1.Token, table uint64, window int64, rows uint64) *wire.Command {
+	file := &tampv1.File{
+		Path: Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
+		MinKey: slices.Repeat([]byte("a"), 48), MaxKey: slices.Repeat([]byte("z"), 48), Digest: &rows,
+	}
+	return commitOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Partition: "eu-west", Window: window, Files: []*tampv1.File{file}}}})
+}
+
+// step logs one entry of this many ingests, with the grants and results that earlier ones led to.
+func (c *cycle) step(ingests int) {
+	if c.unspent < uint64(ingests) {
+		block := c.apply(&wire.Command{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: uint32(40 * ingests)}}})[0].GetLease()
+		c.counter, c.unspent = block.GetToken().GetCounter()+1, uint64(block.GetBlockTokens())
+	}
+	commands, added := c.next, map[*Table]uint64{}
+	c.next = nil
+	for range ingests {
+		i := c.random.IntN(len(c.cells))
+		if c.cells[i] == nil {
+			c.windows++
+			c.cells[i] = &cycleCell{table: c.tables[c.tableID(1+c.zipf.Uint64())], window: 1_800_000_000 + c.windows}
+		}
+		cell := c.cells[i]
+		t := cell.table
+		added[t]++
+		cell.positions = append(cell.positions, t.lastPosition+added[t])
+		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: t.table}, t.table, cell.window, 1000))
+		c.counter, c.unspent = c.counter+1, c.unspent-1
+		if len(cell.positions) == defaultFanIn {
+			grant := &wire.Grant{Table: t.table, Partition: "eu-west", Window: cell.window, Positions: cell.positions, Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
+			c.next, c.cells[i] = append(c.next, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}), nil
+		}
+	}
+	if c.entries%500 == 0 {
+		for _, g := range c.DueGarbage(1000) {
+			report := &wire.Collected{Table: g.Table(), Incarnation: 1}
+			for removal := range g.Due {
+				report.Through = removal.Number
+			}
+			commands = append(commands, &wire.Command{Op: &wire.Command_Collected{Collected: report}})
+		}
+	}
+	for _, outcome := range c.apply(commands...) {
+		if lease := outcome.GetLease(); lease != nil {
+			c.next = append(c.next, c.result(lease.GetToken(), outcome.GetTableId(), 0, defaultFanIn*1000))
+		}
+	}
+}
+
+var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000}
+
+func runCycle(jobs int) *cycle {
+	const tables, openCells, perEntry = 1000, 600, 200
+	random := rand.New(rand.NewPCG(1, 0))
+	c := &cycle{Catalog: New(0, 1, cycleSettings), random: random, zipf: rand.NewZipf(random, 1.1, 1, tables-1), cells: make([]*cycleCell, openCells)}
+	for i := range tables {
+		c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "f"}}}})
+	}
+	for c.totals.GetCommittedJobs() < uint64(jobs) {
+		c.step(perEntry)
+	}
+	return c
+}
+
+func replay(tb testing.TB, c *Catalog, log [][]byte) {
+	for _, data := range log {
+		entry, err := wire.ReadEntry(data)
+		if err == nil {
+			_, err = c.Replay(entry)
+		}
+		if err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+// Reads and snapshots move runs within a replica, and no two replicas have the same ones.
+func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
+	leader := runCycle(3000)
+	quiet, busy, random := New(0, 1, cycleSettings), New(0, 1, cycleSettings), rand.New(rand.NewPCG(2, 0))
+	replay(t, quiet, leader.log)
+	for i := range leader.log {
+		replay(t, busy, leader.log[i:i+1])
+		if table := busy.tables[busy.tableID(1+random.Uint64N(3))]; table != nil {
+			table.Image()
+		}
+		if i%400 == 399 {
+			busy = reloaded(t, busy)
+		}
+	}
+	for _, follower := range []*Catalog{quiet, busy} {
+		if follower.Digest() != leader.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, follower)), snapshotOf(t, leader.Catalog)) {
+			t.Error("a follower's state is not the leader's")
+		}
+	}
+}
+
+// BenchmarkReplay times a follower's work for one job and the ten ingests that feed it. Run it with
+// -benchtime 200000x, so that the state is larger than the processor's caches.
+func BenchmarkReplay(b *testing.B) {
+	log, bytes := runCycle(b.N).log, 0
+	for _, data := range log {
+		bytes += len(data)
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	replay(b, New(0, 1, cycleSettings), log)
+	b.ReportMetric(float64(bytes)/float64(b.N), "logged-B/op")
+}
