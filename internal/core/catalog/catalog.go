@@ -22,7 +22,7 @@ const MaxClockLeadMs = 500
 // An Observer hears, during Apply, of changes that may make a chance to merge. The runs that it is shown are reused.
 type Observer interface {
 	// Ingested reports a run that has become the newest of its cell.
-	Ingested(t *Table, run *Run)
+	Ingested(t *Table, at Place, bytes uint64, facts Facts)
 	// Freed reports that the runs in s have changed or are no longer reserved. It is shown them with up to one
 	// neighbour on each side.
 	Freed(t *Table, s Span, around []Run)
@@ -90,6 +90,7 @@ type Catalog struct {
 	tidying        btree.Map[uint64, *Table] // Tables with marks.
 	tidyBudget     int                       // What is left of it in the entry being applied.
 	tidied         []byte                    // Scratch.
+	slabPool       slabPool
 	suspects       btree.Set[uint64]
 	ranking        ranking
 	troubled       btree.Map[uint64, *Job] // Jobs that have failed.
@@ -333,11 +334,11 @@ func noTable(name string) *wire.Outcome {
 
 type nobody struct{}
 
-func (nobody) Ingested(*Table, *Run)         {}
-func (nobody) Freed(*Table, Span, []Run)     {}
-func (nobody) Reserved(*Table, []uint64)     {}
-func (nobody) JobWaits(*Job)                 {}
-func (nobody) AttemptEnded(*Job, AttemptEnd) {}
-func (nobody) RoundEnded(*Merge)             {}
-func (nobody) TableChanged(*Table)           {}
-func (nobody) Forced(*Table, *tampv1.Cells)  {}
+func (nobody) Ingested(*Table, Place, uint64, Facts) {}
+func (nobody) Freed(*Table, Span, []Run)             {}
+func (nobody) Reserved(*Table, []uint64)             {}
+func (nobody) JobWaits(*Job)                         {}
+func (nobody) AttemptEnded(*Job, AttemptEnd)         {}
+func (nobody) RoundEnded(*Merge)                     {}
+func (nobody) TableChanged(*Table)                   {}
+func (nobody) Forced(*Table, *tampv1.Cells)          {}

@@ -96,8 +96,13 @@ func (t *tableState) appendLive(b []byte, at Place, facts Facts, files []file) [
 	if len(files) == 0 {
 		return b
 	}
+	bytes := t.summarize(&facts, files)
+	return appendRecord(b, at, bytes, &facts, files)
+}
+
+// summarize fills in the facts that follow from a run's files, and returns their size.
+func (t *tableState) summarize(facts *Facts, files []file) (bytes uint64) {
 	const fileOverheadBytes = 20
-	var bytes uint64
 	packedBytes, newestWins := 0, t.NewestWins()
 	facts.Rows, facts.Files, facts.Tombstones = 0, uint64(len(files)), NoTombstones
 	for i := range files {
@@ -111,7 +116,10 @@ func (t *tableState) appendLive(b []byte, at Place, facts Facts, files []file) [
 	}
 	facts.TombstoneMs = min(facts.TombstoneMs, facts.ArrivedMs)
 	facts.Full = t.TooLarge(bytes, packedBytes) || len(files) > fullRunFiles
-	return appendRecord(b, at, bytes, &facts, files)
+	if facts.Tombstones == NoTombstones {
+		facts.TombstoneMs = Never
+	}
+	return bytes
 }
 
 // appendPartial packs some files of a live run, without facts.
@@ -176,13 +184,13 @@ type pairCounter struct {
 }
 
 // see takes runs in a listing's order.
-func (p *pairCounter) see(t *tableState, run *Run, facts *Facts) {
+func (p *pairCounter) see(t *tableState, cell Cell, bytes uint64, facts *Facts) {
 	var weight Weight
 	if !facts.Full {
-		weight = Weight{run.Bytes, facts.Rows}
+		weight = Weight{bytes, facts.Rows}
 	}
-	if p.weight.Bytes != 0 && weight.Bytes != 0 && p.cell == run.Cell && !t.Outweighs(p.weight, weight, 2) {
+	if p.weight.Bytes != 0 && weight.Bytes != 0 && p.cell == cell && !t.Outweighs(p.weight, weight, 2) {
 		p.pairs++
 	}
-	p.cell, p.weight = run.Cell, weight
+	p.cell, p.weight = cell, weight
 }

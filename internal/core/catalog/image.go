@@ -13,8 +13,9 @@ type Image struct{ tableState }
 // asked for, so a table that nobody reads pays nothing for copy-on-write.
 func (t *Table) Image() *Image {
 	if t.image == nil {
+		t.runs.flushAll()
 		t.image = &Image{t.tableState}
-		t.image.runs.pages = t.runs.pages.Copy()
+		t.image.runs.pages, t.image.runs.slabs = t.runs.pages.Copy(), slabs{}
 		t.image.producers = t.producers.Copy()
 	}
 	return t.image

@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -73,35 +75,37 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 
 // addRuns makes each packed run in turn the newest of its cell.
 func (c *Catalog) addRuns(t *Table, packed string, from origin) {
-	before := t.size.bytes
-	for packed != "" {
-		packed = c.addToCell(t, packed, from)
+	for run := range eachRun(packed) {
+		c.addRun(t, run, from)
 	}
-	c.totals.IngestedBytes += t.size.bytes - before
 }
 
-// addToCell adds the first of some packed runs, and those after it that are of the same cell. It returns the rest.
-func (c *Catalog) addToCell(t *Table, packed string, from origin) (rest string) {
+func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	c.raiseVersion(t)
-	s := Place{firstCell(packed), t.lastPosition + 1}.Span()
-	facts := Facts{Written: t.version, ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported}
-	c.runs = t.runs.around(s, 1, c.runs)
-	if len(c.runs) > 0 {
-		facts.First = c.runs[0].Facts().Last + 1
+	s := c.slabOf(t, run.Cell)
+	t.lastPosition++
+	at, start, pairs := Place{s.cell, t.lastPosition}, len(s.packed), s.counter.pairs
+	if start == 0 {
+		s.first = at.Position
 	}
-	c.buf, rest = c.buf[:0], packed
-	for run := range eachRun(packed) {
-		if run.Cell != s.Cell {
-			break
-		}
-		t.lastPosition++
-		s.Last, facts.Last, rest = t.lastPosition, facts.First, rest[len(run.record):]
-		c.buf = t.appendLive(c.buf, s.last(), facts, c.newFiles(run, maker{origin: from}, 0))
-		facts.First++
+	facts := Facts{
+		First: s.nextNumber, Last: s.nextNumber, Written: t.version,
+		ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported,
 	}
-	added := c.replaceAmong(t, s, c.runs, c.buf)[len(c.runs):]
-	for i := range added {
-		c.observer.Ingested(t, &added[i])
+	files := c.newFiles(run, maker{origin: from}, 0)
+	t.summarize(&facts, files)
+	s.packed = appendRecord(s.packed, at, run.Bytes, &facts, files)
+	s.nextNumber++
+	s.counter.see(&t.tableState, s.cell, run.Bytes, &facts)
+
+	t.runs.sum += xxhash.Sum64(s.packed[start:])
+	total := t.size
+	total.add(run, &facts)
+	c.setSize(t, total, t.pairs+s.counter.pairs-pairs)
+	c.totals.IngestedBytes += run.Bytes
+	t.history.record(t, at.Span())
+	if len(s.packed) >= maxSlabBytes {
+		s.flush()
 	}
-	return rest
+	c.observer.Ingested(t, at, run.Bytes, facts)
 }

@@ -85,6 +85,7 @@ func (c *Catalog) dropMarked(t *Table, m mark) {
 		return
 	}
 	c.cancelIn(t, func(s Span) bool { return s.In(m.cells) })
+	t.runs.flushAll() // A slab would go on counting from a run that is dropped.
 	m.through, m.next = t.lastPosition, firstPlaceIn(m.cells)
 	if holds := c.backups.inForce(); len(holds) > 0 {
 		m.lastHold = holds[len(holds)-1].Number
@@ -129,7 +130,7 @@ func (c *Catalog) tidyMark(t *Table, m *mark, listed bool) (done bool) {
 		)
 		m.next, more = t.runs.stretch(m.cells, m.through, m.next, func(run *Run) bool {
 			// The run that ends a step stays for now, but its pair with the one before goes.
-			counter.see(&t.tableState, run, new(run.Facts()))
+			counter.see(&t.tableState, run.Cell, run.Bytes, new(run.Facts()))
 			if len(packed) >= tidyStepBytes {
 				return false
 			}

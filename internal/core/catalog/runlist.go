@@ -69,6 +69,7 @@ type runList struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint  btree.PathHint
+	slabs slabs  // An Image has none.
 	marks []mark // Oldest first. Replaced, never changed.
 	sum   uint64 // See digest.go.
 }
@@ -81,8 +82,9 @@ func newRunList() runList {
 // inCell yields the live runs of one cell, from a position on. The Run is reused.
 func (l *runList) inCell(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
+		l.flushCell(at.Cell)
 		at.Position = max(at.Position, l.markedThrough(at.Cell)+1)
-		for run := range l.stored(at) {
+		for run := range l.inPages(at) {
 			if run.Cell != at.Cell || !yield(run) {
 				return
 			}
@@ -92,6 +94,11 @@ func (l *runList) inCell(at Place) func(yield func(*Run) bool) {
 
 // stored yields the runs at or after a place, marked or not. The Run is reused.
 func (l *runList) stored(at Place) func(yield func(*Run) bool) {
+	l.flushAll()
+	return l.inPages(at)
+}
+
+func (l *runList) inPages(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
 		l.pages.Ascend(page{last: at}, func(p page) bool {
@@ -148,6 +155,7 @@ func (c *cellScan) add(p *page, key []byte) bool {
 // around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 // It moves the hint, so it is not for an Image.
 func (l *runList) around(s Span, margin int, buf []Run) []Run {
+	l.flushCell(s.Cell)
 	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
 	pivot := page{last: s.first()}
 	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
@@ -181,7 +189,14 @@ func (l *runList) around(s Span, margin int, buf []Run) []Run {
 }
 
 // splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
+// The caller has just read that stretch, so none of it is in a slab.
 func (l *runList) splice(first, last Place, packed string) {
+	l.sum += sumRecords(packed)
+	l.put(first, last, packed)
+}
+
+// put is splice for runs that the sum already has.
+func (l *runList) put(first, last Place, packed string) {
 	old := make([]page, 0, 4)
 	l.pages.AscendHint(page{last: first}, func(p page) bool {
 		old = append(old, p)
@@ -197,7 +212,6 @@ func (l *runList) splice(first, last Place, packed string) {
 		head = old[0].before(old[0].from(first))
 		tail = old[len(old)-1].from(Place{last.Cell, last.Position + 1})
 	}
-	l.sum += sumRecords(packed)
 	for i, p := range old {
 		if i == len(old)-1 {
 			p.data = p.before(tail)

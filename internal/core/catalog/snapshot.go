@@ -125,6 +125,7 @@ func sorted[T any](items []T, key func(T) uint64) []T {
 type snapshotWriter struct {
 	out     *bufio.Writer
 	written int64
+	page    []byte // Scratch.
 	err     error
 }
 
@@ -164,10 +165,7 @@ func (w *snapshotWriter) table(im *Image) {
 		return true
 	})
 	w.message(header)
-	im.runs.pages.Scan(func(p page) bool {
-		w.string(p.data)
-		return true
-	})
+	w.runs(&im.runs)
 	w.string("")
 	for _, body := range im.garbage.records {
 		w.string(body)
@@ -177,4 +175,26 @@ func (w *snapshotWriter) table(im *Image) {
 	for _, k := range im.kept {
 		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
 	}
+}
+
+// runs writes full pages, so that the bytes do not depend on how this replica's happen to lie.
+func (w *snapshotWriter) runs(l *runList) {
+	flush := func() {
+		if len(w.page) > 0 {
+			w.length(len(w.page))
+			w.count(w.out.Write(w.page))
+			w.page = w.page[:0]
+		}
+	}
+	l.pages.Scan(func(p page) bool {
+		for rest := p.data; rest != ""; {
+			record := firstRecord(rest).s
+			if len(w.page)+len(record) > maxPageBytes {
+				flush()
+			}
+			w.page, rest = append(w.page, record...), rest[len(record):]
+		}
+		return w.err == nil
+	})
+	flush()
 }

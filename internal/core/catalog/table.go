@@ -174,7 +174,7 @@ func (t *tableState) measure() (s size, pairs int64) {
 		}
 		facts := run.Facts()
 		s.add(run, &facts)
-		counter.see(t, run, &facts)
+		counter.see(t, run.Cell, run.Bytes, &facts)
 	}
 	return s, counter.pairs
 }
@@ -185,7 +185,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 	for i := range runs {
 		facts := runs[i].Facts()
 		s.add(&runs[i], &facts)
-		counter.see(t, &runs[i], &facts)
+		counter.see(t, runs[i].Cell, runs[i].Bytes, &facts)
 	}
 	return s, counter.pairs
 }
@@ -235,11 +235,7 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 // new runs with up to one neighbour on each side, which last until it is next called.
 func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
 	c.runs = t.runs.around(s, 1, c.runs)
-	return c.replaceAmong(t, s, c.runs, packed)
-}
-
-// replaceAmong is replaceRuns for a caller that has just read the runs in s and their neighbours.
-func (c *Catalog) replaceAmong(t *Table, s Span, old []Run, packed []byte) []Run {
+	old := c.runs
 	c.raiseVersion(t)
 	t.history.record(t, s)
 	first, end := 0, len(old)

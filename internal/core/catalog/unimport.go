@@ -57,6 +57,7 @@ func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
 		t := c.tables[id]
 		c.ledger.set(undoMark(id), ledgerEntry{table: id})
 		c.touch(t)
+		t.runs.flushAll()
 		t.runs = newRunList() // So that the drop finds no file to make garbage of.
 		c.setSize(t, size{}, 0)
 		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})

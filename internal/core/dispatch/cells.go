@@ -132,16 +132,15 @@ func (t *table) findCell(key catalog.Cell) *cell {
 }
 
 // Ingested implements catalog.Observer.
-func (d *Dispatcher) Ingested(of *catalog.Table, run *catalog.Run) {
-	facts := run.Facts()
+func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64, facts catalog.Facts) {
 	tombstones := facts.Tombstones.NeedPurge(facts.First == 0)
 	if !planned(of) || (facts.First == 0 && !tombstones) {
 		return
 	}
 	t := d.table(of)
-	c := t.known[run.Cell]
+	c := t.known[at.Cell]
 	if c == nil {
-		c = t.addCell(run.Cell)
+		c = t.addCell(at.Cell)
 	}
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
@@ -152,14 +151,14 @@ func (d *Dispatcher) Ingested(of *catalog.Table, run *catalog.Run) {
 		d.setTimer(t, c)
 	}
 	policy := of.Spec().GetPolicy()
-	c.bytesSinceSpace += run.Bytes
+	c.bytesSinceSpace += bytes
 	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && mayWasteSpace(of) {
 		c.spaceUntried = true
 		d.makeReady(t, c)
 	}
 	if fanIn := uint64(policy.GetFanIn()); c.nextNumber%fanIn == 0 {
 		// The block's other runs are taken to be like its last, which spares reading them.
-		d.addHint(t, c, hint{position: run.Position, number: facts.First, size: fanIn, bytes: run.Bytes * fanIn})
+		d.addHint(t, c, hint{position: at.Position, number: facts.First, size: fanIn, bytes: bytes * fanIn})
 		t.noteLatest(c)
 	}
 	if pressed(of) {
