@@ -133,15 +133,21 @@ func appendPartial(b []byte, at Place, files []file) []byte {
 
 func appendRecord(b []byte, at Place, bytes uint64, facts *Facts, files []file) []byte {
 	start, usual := len(b), files[0].maker
+	b = appendHead(b, at, bytes, usual, facts)
+	for i := range files {
+		b = appendFile(b, &files[i], usual)
+	}
+	return frame(b, start)
+}
+
+// appendHead packs what precedes a run's files, without the length.
+func appendHead(b []byte, at Place, bytes uint64, usual maker, facts *Facts) []byte {
 	b = binary.AppendUvarint(appendPlace(b, at), bytes)
 	b = binary.AppendUvarint(appendOrigin(b, usual.origin), usual.build)
 	if facts != nil {
 		b = appendFacts(b, facts)
 	}
-	for i := range files {
-		b = appendFile(b, &files[i], usual)
-	}
-	return frame(b, start)
+	return b
 }
 
 // newFiles unpacks the files of a result's run, and marks them with their maker and some flags.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -119,13 +121,18 @@ type Update struct {
 
 // Follow returns the update from a cursor to the present, and keeps the table's history from now on.
 func (c *Catalog) Follow(t *Table, since Cursor) Update {
+	return c.FollowFor(t, since, &tampv1.ListFilesRequest{})
+}
+
+// FollowFor is Follow for an update that is good only for listings with a filter.
+func (c *Catalog) FollowFor(t *Table, since Cursor, filter *tampv1.ListFilesRequest) Update {
 	if t.history == nil {
 		t.history = &history{after: t.version}
 		c.followed.tables = append(c.followed.tables, t)
 	}
 	h := t.history
 	h.asked = true
-	u := Update{Image: t.Image(), Cursor: Cursor{c.Incarnation(), t.table, t.version}}
+	u := Update{Image: t.ImageFor(filter), Cursor: Cursor{c.Incarnation(), t.table, t.version}}
 	u.ChangesOnly = since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
 	if u.ChangesOnly {
 		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })

@@ -9,16 +9,30 @@ import (
 // An Image is one version of a table. It never changes.
 type Image struct{ tableState }
 
-// Image returns the table as it is now, in constant time. Trees are copied only when an image is
-// asked for, so a table that nobody reads pays nothing for copy-on-write.
+// Image returns the table as it is now. It copies no run that is in the tree, and the tree's nodes are copied only
+// as they next change, so a table that nobody reads pays nothing for copy-on-write.
 func (t *Table) Image() *Image {
-	if t.image == nil {
-		t.runs.flushAll()
-		t.image = &Image{t.tableState}
-		t.image.runs.pages, t.image.runs.slabs = t.runs.pages.Copy(), slabs{}
-		t.image.producers = t.producers.Copy()
+	t.runs.flushAll()
+	return t.imageOfPages()
+}
+
+// ImageFor returns an Image that is good only for listings with a filter. It may lack runs of other cells.
+func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
+	t.runs.flushIn(cellsOf(filter))
+	return t.imageOfPages()
+}
+
+func (t *Table) imageOfPages() *Image {
+	if t.image != nil {
+		return t.image
 	}
-	return t.image
+	image := &Image{t.tableState}
+	image.runs.pages, image.runs.slabs = t.runs.pages.Copy(), slabs{}
+	image.producers = t.producers.Copy()
+	if len(t.runs.slabs.all) == 0 {
+		t.image = image
+	}
+	return image
 }
 
 func cellsOf(filter *tampv1.ListFilesRequest) *tampv1.Cells {

@@ -84,27 +84,27 @@ func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	c.raiseVersion(t)
 	s := c.slabOf(t, run.Cell)
 	t.lastPosition++
-	at, start, pairs := Place{s.cell, t.lastPosition}, len(s.packed), s.counter.pairs
-	if start == 0 {
-		s.first = at.Position
-	}
+	at, pairs := Place{s.cell, t.lastPosition}, s.counter.pairs
 	facts := Facts{
 		First: s.nextNumber, Last: s.nextNumber, Written: t.version,
 		ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported,
 	}
-	files := c.newFiles(run, maker{origin: from}, 0)
-	t.summarize(&facts, files)
-	s.packed = appendRecord(s.packed, at, run.Bytes, &facts, files)
+	c.files = run.appendFiles(c.files[:0])
+	t.summarize(&facts, c.files)
+	// A result's files are packed just as a live run's are, when they all have its maker.
+	_, files := run.open()
+	c.buf = frame(append(appendHead(c.buf[:0], at, run.Bytes, maker{origin: from}, &facts), files.rest()...), 0)
+	s.add(c.buf, at.Position, int(t.spec.GetPolicy().GetFanIn()))
 	s.nextNumber++
 	s.counter.see(&t.tableState, s.cell, run.Bytes, &facts)
 
-	t.runs.sum += xxhash.Sum64(s.packed[start:])
+	t.runs.sum += xxhash.Sum64(c.buf)
 	total := t.size
 	total.add(run, &facts)
 	c.setSize(t, total, t.pairs+s.counter.pairs-pairs)
 	c.totals.IngestedBytes += run.Bytes
 	t.history.record(t, at.Span())
-	if len(s.packed) >= maxSlabBytes {
+	if s.packed.Len() >= maxSlabBytes {
 		s.flush()
 	}
 	c.observer.Ingested(t, at, run.Bytes, facts)

@@ -94,8 +94,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
 		p := r.upgradePage(c, t, string(data))
-		t.runs.pages.Load(p)
-		t.runs.sum += sumRecords(p.data)
+		t.runs.load(p)
 	}
 	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {

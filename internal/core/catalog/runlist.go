@@ -69,6 +69,7 @@ type runList struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint  btree.PathHint
+	label string // The partition in the key of the page that was last added.
 	slabs slabs  // An Image has none.
 	marks []mark // Oldest first. Replaced, never changed.
 	sum   uint64 // See digest.go.
@@ -155,14 +156,40 @@ func (c *cellScan) add(p *page, key []byte) bool {
 // around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 // It moves the hint, so it is not for an Image.
 func (l *runList) around(s Span, margin int, buf []Run) []Run {
-	l.flushCell(s.Cell)
+	var runs []Run
+	if slab := l.slabs.byCell[s.Cell]; slab != nil {
+		runs = slab.around(s, margin, buf)
+	} else {
+		runs = l.aroundInPages(s, margin, buf)
+	}
+	first := max(countBefore(runs, s.First)-margin, countThrough(runs, l.markedThrough(s.Cell)))
+	if first > 0 {
+		runs = runs[:copy(runs, runs[first:])]
+	}
+	return runs
+}
+
+// countBefore returns how many of one cell's runs have a lower position than one, and countThrough how many have no higher.
+func countBefore(runs []Run, position uint64) (n int) {
+	for n < len(runs) && runs[n].Position < position {
+		n++
+	}
+	return n
+}
+
+func countThrough(runs []Run, position uint64) (n int) {
+	for n < len(runs) && runs[n].Position <= position {
+		n++
+	}
+	return n
+}
+
+// aroundInPages may return more runs before the span than the margin, and marked ones.
+func (l *runList) aroundInPages(s Span, margin int, buf []Run) []Run {
 	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
 	pivot := page{last: s.first()}
 	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
-	runs, before := scan.runs, 0
-	for before < len(runs) && runs[before].Position < s.First {
-		before++
-	}
+	runs, before := scan.runs, countBefore(scan.runs, s.First)
 	if before < margin && (len(runs) == 0 || !scan.sawPrevious) {
 		l.pages.DescendHint(pivot, func(p page) bool {
 			if p.last == pivot.last {
@@ -178,20 +205,19 @@ func (l *runList) around(s Span, margin int, buf []Run) []Run {
 			return before < margin && !scan.sawPrevious
 		}, &l.hint)
 	}
-	first, marked := max(0, before-margin), l.markedThrough(s.Cell)
-	for first < len(runs) && runs[first].Position <= marked {
-		first++
-	}
-	if first > 0 {
-		runs = runs[:copy(runs, runs[first:])]
-	}
 	return runs
 }
 
 // splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
-// The caller has just read that stretch, so none of it is in a slab.
+// If the places are in different cells, the caller has flushed the slabs.
 func (l *runList) splice(first, last Place, packed string) {
 	l.sum += sumRecords(packed)
+	if slab := l.slabs.byCell[first.Cell]; slab != nil && first.Position >= slab.first {
+		slab.splice(first, last, packed)
+		return
+	} else if slab != nil {
+		slab.flush()
+	}
 	l.put(first, last, packed)
 }
 
@@ -235,8 +261,33 @@ func (l *runList) put(first, last Place, packed string) {
 		}
 	}
 	for _, p := range pages {
+		// A search compares the keys of many pages. If each key's label lay in its own page, each would wait for memory.
+		if p.last.Partition != l.label {
+			l.label = sameLabel(p.last.Partition, old)
+		}
+		p.last.Partition = l.label
 		l.pages.SetHint(p, &l.hint)
 	}
+}
+
+// sameLabel returns a partition's label as the key of one of some pages has it, or else a copy.
+func sameLabel(label string, pages []page) string {
+	for i := range pages {
+		if pages[i].last.Partition == label {
+			return pages[i].last.Partition
+		}
+	}
+	return strings.Clone(label)
+}
+
+// load adds a page after the last.
+func (l *runList) load(p page) {
+	if p.last.Partition != l.label {
+		l.label = strings.Clone(p.last.Partition)
+	}
+	p.last.Partition = l.label
+	l.pages.Load(p)
+	l.sum += sumRecords(p.data)
 }
 
 // joinPages makes pages of pieces of packed runs, and copies each byte once.

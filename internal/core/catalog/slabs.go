@@ -2,20 +2,24 @@ package catalog
 
 import (
 	"math"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Ten runs are ingested for each that lasts, and putting one in the tree costs two searches and a copy of its page.
-// So a cell's newest runs first gather in a slab: a buffer that is found by hash and only appended to. Whatever
-// reads a cell first flushes its slab into the tree, all at once.
+// So a cell's newest runs first gather in a slab: a buffer that is found by hash and only appended to. Planning
+// reads them there, and a job's inputs are a slice of it. The first change other than an append ends the slab, and
+// only what is then left goes into the tree. So does a read that goes through the pages in order.
 //
 // A slab is no part of the replicated state. Replicas flush at different times, since they serve different reads,
 // so their pages differ. Nothing that is logged or stored may depend on where a page ends.
 
 const (
 	// A shard has at most this many slabs. Beyond that the oldest is flushed.
-	maxSlabs = 2048
-	// A slab is flushed at this size, and its buffer is not reused if it has grown to twice that.
-	maxSlabBytes = 2 * maxPageBytes
+	maxSlabs = 4096
+	// A slab is flushed at this size.
+	maxSlabBytes = 4 * maxPageBytes
 )
 
 type slab struct {
@@ -23,13 +27,43 @@ type slab struct {
 	cell  Cell
 	index int // In the list's slabs.
 	// The packed runs, and the position of the first.
-	packed []byte
+	packed strings.Builder
 	first  uint64
+	// The cell has no live run in the tree.
+	whole bool
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
 	nextNumber uint64
 	counter    pairCounter
 
 	older, newer *slab
+}
+
+// add appends a packed run. Many cells get only one, so room for a whole job's is made at the second.
+func (s *slab) add(record []byte, position uint64, fanIn int) {
+	switch {
+	case s.packed.Len() == 0:
+		s.first = position
+	case s.packed.Cap()-s.packed.Len() < len(record):
+		s.packed.Grow(max(len(record), min(maxSlabBytes, (len(record)+2)*fanIn)-2*s.packed.Cap()))
+	}
+	s.packed.Write(record)
+}
+
+// around is runList.around for a cell that has a slab.
+func (s *slab) around(span Span, margin int, buf []Run) []Run {
+	key := appendCell(make([]byte, 0, 64), s.cell)
+	scan := cellScan{Span: span, runs: buf[:0], room: margin}
+	scan.add(&page{data: s.packed.String()}, key)
+	if s.whole || (span.First >= s.first && countBefore(scan.runs, span.First) >= margin) {
+		return scan.runs
+	}
+	scan.runs = s.list.aroundInPages(span, margin, scan.runs)
+	for i := range scan.runs {
+		scan.runs[i].onward = scan.runs[i].record // What follows in the page may not be the cell's next run.
+	}
+	scan.room = margin - (len(scan.runs) - countThrough(scan.runs, span.Last))
+	scan.add(&page{data: s.packed.String()}, key)
+	return scan.runs
 }
 
 // slabs are those of one table.
@@ -58,7 +92,8 @@ func (c *Catalog) slabOf(t *Table, cell Cell) *slab {
 	s := pool.take()
 	s.list, s.cell = &t.runs, cell.Detached()
 	c.runs = t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, c.runs)
-	if len(c.runs) > 0 {
+	s.whole = len(c.runs) == 0
+	if !s.whole {
 		facts := c.runs[0].Facts()
 		s.nextNumber = facts.Last + 1
 		s.counter.see(&t.tableState, s.cell, c.runs[0].Bytes, &facts)
@@ -73,9 +108,14 @@ func (c *Catalog) slabOf(t *Table, cell Cell) *slab {
 }
 
 // flush moves the slab's runs into the tree, and ends the slab.
-func (s *slab) flush() {
+func (s *slab) flush() { s.end(s.packed.String()) }
+
+// end puts some runs into the tree in the stead of the slab's.
+func (s *slab) end(packed string) {
 	l, at := s.list, Place{s.cell, s.first}
-	l.put(at, at, string(s.packed))
+	if packed != "" {
+		l.put(at, at, packed)
+	}
 	own := &l.slabs
 	last := own.all[len(own.all)-1]
 	own.all[s.index], last.index = last, s.index
@@ -84,9 +124,27 @@ func (s *slab) flush() {
 	own.pool.give(s)
 }
 
+// splice is runList.splice for runs that are all in the slab.
+func (s *slab) splice(first, last Place, packed string) {
+	data, key := s.packed.String(), appendCell(make([]byte, 0, 64), s.cell)
+	rest := cutAt(data, &first, key)
+	tail := cutAt(rest, &Place{last.Cell, last.Position + 1}, key)
+	s.list.sum -= sumRecords(rest[:len(rest)-len(tail)])
+	s.end(data[:len(data)-len(rest)] + packed + tail)
+}
+
 func (l *runList) flushCell(cell Cell) {
 	if s := l.slabs.byCell[cell]; s != nil {
 		s.flush()
+	}
+}
+
+// flushIn flushes the slabs of some cells.
+func (l *runList) flushIn(cells *tampv1.Cells) {
+	for i := len(l.slabs.all) - 1; i >= 0; i-- {
+		if s := l.slabs.all[i]; s.cell.In(cells) {
+			s.flush()
+		}
 	}
 }
 
@@ -125,8 +183,6 @@ func (p *slabPool) give(s *slab) {
 		s.newer.older = s.older
 	}
 	p.count--
-	if cap(s.packed) < 2*maxSlabBytes {
-		*s = slab{packed: s.packed[:0]}
-		p.spare = append(p.spare, s)
-	}
+	*s = slab{}
+	p.spare = append(p.spare, s)
 }

@@ -65,10 +65,11 @@ const verdictsPerPage = 512
 // A verdictMemory remembers closed leases in 16 bytes each. Counters are dense, so they index
 // pages. A page is forgotten once all its leases have been closed for the time that the settings give.
 type verdictMemory struct {
-	pages map[uint64]*verdictPage
-	full  []uint64 // The numbers of the full pages, by the time they filled.
-	sum   uint64   // See digest.go.
-	epoch uint64   // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
+	pages  map[uint64]*verdictPage
+	full   []uint64     // The numbers of the full pages, by the time they filled.
+	recent *verdictPage // The page last found. Tokens come in runs.
+	sum    uint64       // See digest.go.
+	epoch  uint64       // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
 }
 
 type verdictPage struct {
@@ -84,9 +85,16 @@ func verdictSlot(counter uint64) (page, slot uint64) {
 	return (counter - 1) / verdictsPerPage, (counter - 1) % verdictsPerPage
 }
 
+func (m *verdictMemory) page(number uint64) *verdictPage {
+	if m.recent == nil || m.recent.number != number {
+		m.recent = m.pages[number]
+	}
+	return m.recent
+}
+
 func (m *verdictMemory) lookUp(counter uint64) verdict {
 	number, slot := verdictSlot(counter)
-	if p := m.pages[number]; p != nil {
+	if p := m.page(number); p != nil {
 		return p.verdicts[slot]
 	}
 	return verdict{}
@@ -125,7 +133,7 @@ func (m *verdictMemory) supersede(counter uint64) {
 }
 
 func (m *verdictMemory) writable(number uint64) *verdictPage {
-	p := m.pages[number]
+	p := m.page(number)
 	switch {
 	case p == nil:
 		p = &verdictPage{number: number, epoch: m.epoch, verdicts: new([verdictsPerPage]verdict)}
@@ -142,6 +150,6 @@ func (m *verdictMemory) forget(closedBeforeMs int64, keepFrom uint64) {
 	for len(m.full) > 0 && m.pages[m.full[0]].closedMs < closedBeforeMs && m.full[0] < firstKept {
 		m.sum -= m.pages[m.full[0]].sum
 		delete(m.pages, m.full[0])
-		m.full = m.full[1:]
+		m.full, m.recent = m.full[1:], nil
 	}
 }

@@ -43,7 +43,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 				update, settings, err = s.awaitUpdate(ctx, shard, req, stream.Send)
 				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
 			} else {
-				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.Image() })
+				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.ImageFor(req) })
 			}
 			if err != nil {
 				return err
@@ -70,7 +70,7 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	for {
 		changed := make(changeSignal)
 		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
-			update, settings = c.Follow(t, since), c.Settings()
+			update, settings = c.FollowFor(t, since, req), c.Settings()
 			changed, _ = t.Signal(changed).(changeSignal)
 		})
 		left := time.Until(end)

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func listingOf(image *Image, filter *tampv1.ListFilesRequest) (encoded []byte) {
+	Update{Image: image}.Encode(filter, nil, nil, func(runs []byte) bool {
+		encoded = append(encoded, runs...)
+		return true
+	})
+	return encoded
+}
+
+// One replica flushes its slabs after every entry, and the other only when it must.
+func TestSlabsChangeNoAnswer(t *testing.T) {
+	for seed := range uint64(20) {
+		lazy, eager, random := newBackedUp(), newBackedUp(), rand.New(rand.NewPCG(seed, 0))
+		both := func(cmd *wire.Command) {
+			lazy.do(cmd)
+			eager.do(cmd)
+			eager.Table("t").Image()
+		}
+		for step := range 400 {
+			window := random.Int64N(3)
+			last := lazy.Table("t").lastPosition
+			s := Span{Cell: Cell{Window: window}, First: last - min(last, random.Uint64N(30))}
+			s.Last = s.First + random.Uint64N(20)
+			margin := []int{0, 1, 1, 5, 40}[random.IntN(5)]
+			runs := lazy.Table("t").Around(s, margin, nil)
+			if want := eager.Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.record == b.record }) {
+				t.Fatalf("seed %d, step %d: around %v by %d are %v, not %v", seed, step, s, margin, placesOf(runs), placesOf(want))
+			}
+			switch filter := (&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}); random.IntN(16) {
+			case 0:
+				if !slices.Equal(listingOf(lazy.Table("t").ImageFor(filter), filter), listingOf(eager.Table("t").Image(), filter)) {
+					t.Fatalf("seed %d, step %d: window %d is listed otherwise", seed, step, window)
+				}
+			case 1, 2:
+				if len(runs) > 0 {
+					grant := &wire.Grant{Table: MaxShards, Window: window, Call: uint64(step)}
+					var rows uint64
+					for _, run := range runs {
+						grant.Positions, rows = append(grant.Positions, run.Position), rows+run.Facts().Rows
+					}
+					both(&wire.Command{Op: &wire.Command_Grant{Grant: grant}})
+					both(resultOf(&tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: lazy.lastCounter}}, 1, rows))
+				}
+			default:
+				req, _ := lazy.ingestInto([]Cell{s.Cell})
+				eager.ingestInto(nil)
+				both(commitOf(req))
+			}
+		}
+		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) || lazy.slabPool.count != 0 {
+			t.Fatalf("seed %d: the replicas differ, or %d slabs are left", seed, lazy.slabPool.count)
+		}
+	}
+}
