@@ -135,7 +135,7 @@ func (c *Checker) Finish() *Report {
 		}
 	}
 	c.resolveImports()
-	c.resolveMerges()
+	c.resolveJobs()
 	for _, l := range c.leaseOrder {
 		c.checkVerdicts(l)
 		c.checkReservation(l)

@@ -138,6 +138,21 @@ func TestEachRuleFires(t *testing.T) {
 			s.idle(1100 * time.Millisecond)
 			s.merge(a, b)
 		}},
+		{1, "write replaced unread", func(s *script) { s.merge(s.ingest(), s.ingest()); s.replace(1, committed) }},
+		{3, "mixed versions", func(s *script) { a := s.ingest(); s.list(a, s.replace(1, committed)) }},
+		{1, "commit lost", func(s *script) { s.ingest(); s.ingest(); s.replace(1, conflict); s.version++; s.list() }},
+		{5, "false conflict", func(s *script) { s.merge(s.ingest(), s.ingest()); s.replace(2, conflict) }},
+		{14, "too many runs", func(s *script) { s.settled(s.ingest(), s.ingest(), s.ingest()) }},
+		{14, "too many files", func(s *script) {
+			l := s.poll(s.ingestKeys("a=1", "b=1"))
+			out := s.filesOf(l, "a=1", "b=1")
+			s.commit(l, committed, out)
+			s.settled(out)
+		}},
+		{14, "too much rewriting", func(s *script) {
+			s.spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+			s.settled(s.merge(s.merge(s.merge(s.ingest()))))
+		}},
 		{15, "value changed", func(s *script) { s.scan(s.put(s.merge(s.put(s.ingest(), "a=1")), "a=2")) }},
 		{4, "token reused", func(s *script) { s.begin(); s.counter--; s.begin() }},
 		{4, "input granted twice", func(s *script) { l := s.poll(s.ingest()); s.retry(l); s.renew(l, renewed) }},
@@ -266,6 +281,19 @@ func TestSoundHistoriesPass(t *testing.T) {
 			out := s.filesOf(first, "b=2")
 			s.answer(commitCall(&tampv1.CommitRequest{Token: first.GetToken(), Runs: []*tampv1.Run{out}, Drops: &tampv1.Drops{Overwritten: 1}}), committed)
 			s.scan(at(1, a.Files[0], out.Files[0], c.Files[1]))
+		},
+		"a cell is replaced after a merge, and not after a write": func(s *script) {
+			old := s.merge(s.ingest(), s.ingest())
+			s.replace(1, conflict)
+			s.list(s.replace(2, committed))
+			s.now += deleteDelay
+			s.remove(pathOf(old))
+		},
+		"an unanswered replacement spares a later write": func(s *script) {
+			s.ingest()
+			a := s.replace(1, unanswered)
+			s.version++
+			s.list(a, s.ingest())
 		},
 		"a token lasts as long as its block": func(s *script) {
 			s.begin()

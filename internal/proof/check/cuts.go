@@ -25,7 +25,7 @@ func (c *Checker) addCut(at stamp, request *tampv1.AlterTableRequest, done bool)
 	var cells *tampv1.ListFilesRequest
 	switch drop := request.GetDrop(); {
 	case drop != nil:
-		cells = &tampv1.ListFilesRequest{Partition: drop.Partition, MinWindow: drop.MinWindow, MaxWindow: drop.MaxWindow}
+		cells = filterOf(drop)
 	case request.GetRetention().GetSeconds() != 0:
 		cells = &tampv1.ListFilesRequest{MaxWindow: new(request.GetRetention().GetCutoff() - 1)}
 	case request.GetRemove() == nil || request.GetRemove().GetDryRun():
@@ -74,8 +74,18 @@ func (c *Checker) inputsTakenFrom(l *lease) time.Duration {
 		if k := c.firstCut(l.table, input, l.granted.sent); k != nil {
 			from = min(from, k.sent)
 		}
+		from = min(from, l.table.swappedFrom(input, l.granted.sent))
 		if input.object.replacement != nil && !l.replacement {
 			from = min(from, input.object.replacement.sent)
+		}
+	}
+	// The removal of a file is noted in its cell's newest run, which ends any job that holds that run.
+	for _, k := range l.table.cuts {
+		if k.cells != nil || len(l.inputs) == 0 || !c.possible(k) || k.acknowledged.received < l.granted.sent {
+			continue
+		}
+		if f := c.object(k.request.GetRemove().GetPath()).file; f == nil || f.cellOrDeclared() == l.inputRuns[0].cell {
+			from = min(from, k.sent)
 		}
 	}
 	return from

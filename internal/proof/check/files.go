@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,15 +26,17 @@ type file struct {
 	tombstones           optional
 
 	// cell is as a listing or a grant first showed it, and highest is the highest position at which one did.
-	cell    *cellKey
-	highest uint64
-	takers  []*lease
+	cell       *cellKey
+	highest    uint64
+	firstShown time.Duration
+	takers     []*lease
 
 	// Set by Finish.
 
 	// The result that may have committed the file, and which of its runs the file was in.
 	maker      *lease
 	runIndex   int
+	written    writing
 	replacedBy *lease
 	live       bool
 	// cut is the first that can have taken the file away, and dropped is true if one did.
@@ -96,7 +99,7 @@ func (c *Checker) seeRun(at stamp, shown *tampv1.Run, whole bool) shownRun {
 			c.violate(3, "run moved", by(at), "%v was in cell %v, and is in cell %v", f, *f.cell, *s.cell)
 			continue
 		}
-		f.cell, f.highest = s.cell, max(f.highest, s.position)
+		f.cell, f.highest, f.firstShown = s.cell, max(f.highest, s.position), min(f.firstShown, at.received)
 	}
 	return s
 }
@@ -140,7 +143,7 @@ func (c *Checker) file(f *tampv1.File) *file {
 	if kept == nil {
 		kept = &file{
 			object: c.object(f.GetPath()), keyRange: keyRange{string(f.GetMinKey()), string(f.GetMaxKey())}, bytes: f.GetBytes(), rows: f.GetRows(),
-			digest: optionalOf(f.Digest), columnDigest: optionalOf(f.ColumnDigest), tombstones: optionalOf(f.Tombstones),
+			digest: optionalOf(f.Digest), columnDigest: optionalOf(f.ColumnDigest), tombstones: optionalOf(f.Tombstones), firstShown: never,
 		}
 		c.files[id] = kept
 	}

@@ -16,6 +16,7 @@ const (
 	duplicate        = tampv1.VerdictKind_VERDICT_KIND_DUPLICATE
 	late             = tampv1.VerdictKind_VERDICT_KIND_LATE
 	tooOld           = tampv1.VerdictKind_VERDICT_KIND_TOO_OLD
+	conflict         = tampv1.VerdictKind_VERDICT_KIND_CONFLICT
 	renewed          = tampv1.VerdictKind_VERDICT_KIND_RENEWED
 )
 
@@ -79,7 +80,8 @@ type lease struct {
 	givenUp time.Duration
 	// lastOpen is the latest call that found the lease open.
 	lastOpen stamp
-	applied  bool
+	// The replay has added its files, and has taken out those of the cells that it replaces.
+	applied, swapped bool
 }
 
 // A use is a renewal, a release or a commit.
@@ -174,7 +176,7 @@ func (c *Checker) resolveLife(l *lease) {
 	if l.kind == pin {
 		limit = deadline{l.granted.sent, millis(c.settings.GetMaxPinMs())}
 	} else {
-		l.givenUp = min(l.givenUp, l.table.dropSent, c.inputsTakenFrom(l))
+		l.givenUp = min(l.givenUp, l.table.dropSent)
 	}
 	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
 		l.givenUp = min(l.givenUp, cancelled)
@@ -203,7 +205,7 @@ func (l *lease) resolveResult() {
 			if r != nil && !direct && (l.result == nil || u.verdict == committed || r.flaw == "") {
 				l.result, direct = r, u.verdict == committed
 			}
-		case r != nil && r.flaw == "" && (!u.answered() || u.verdict == tooOld):
+		case r != nil && r.flaw == "" && (!u.answered() || u.verdict == tooOld) && (r.swap == nil || !r.swap.refused):
 			if guess == nil || !guess.wasShown() {
 				guess = r
 			}
@@ -259,6 +261,8 @@ func (c *Checker) checkVerdicts(l *lease) {
 			c.checkLost(l, u)
 		case u.verdict == invalid:
 			c.checkInvalid(l, u)
+		case u.verdict == conflict:
+			c.checkConflict(l, u)
 		case u.verdict == tooOld:
 			if u.received < min(c.overriddenFrom(l), c.earliest(deadline{c.heldUntil(l), millis(c.settings.GetVerdictMemoryMs())})) {
 				c.violate(6, "verdict forgotten", by(u.stamp), "%v is too old at %v, but was open at %v", l.token, u.received, c.heldUntil(l))

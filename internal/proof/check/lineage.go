@@ -116,14 +116,32 @@ func (p *replay) firstPosition(r *run) uint64 {
 func (p *replay) applyThrough(known []*lease, version uint64) []*lease {
 	for len(known) > 0 && known[0].version <= version {
 		n := 0
-		for p.version = known[0].version; n < len(known) && known[n].version == p.version; n++ {
-			p.by = known[n].acknowledged
-			p.apply(known[n])
+		for p.version = known[0].version; n < len(known) && known[n].version == p.version; {
+			n++
 		}
-		p.checkIngestOrder(known[:n])
+		p.applyShare(known[:n])
 		known = known[n:]
 	}
 	return known
+}
+
+// applyShare applies the results of one version. No answer gives their order, but only this one lets them all commit.
+func (p *replay) applyShare(share []*lease) {
+	for _, l := range share {
+		if p.by = l.acknowledged; l.kind == attempt {
+			p.apply(l)
+		}
+	}
+	for _, l := range share {
+		p.by = l.acknowledged
+		p.dropSwapped(l)
+	}
+	for _, l := range share {
+		if p.by = l.acknowledged; l.kind != attempt {
+			p.apply(l)
+		}
+	}
+	p.checkIngestOrder(share)
 }
 
 // checkIngestOrder checks that the ingests of one version are newer than those of all earlier ones.
@@ -163,7 +181,7 @@ func (p *replay) assume(l *lease) bool {
 // changesListing is false for a result that later ones may have wiped out without a trace.
 func (p *replay) changesListing(l *lease) bool {
 	return slices.ContainsFunc(l.inputs, func(f *file) bool { return f.lastRead == p.whole }) ||
-		slices.ContainsFunc(l.result.files, func(f *file) bool { return len(f.takers) == 0 && f.cut == nil })
+		slices.ContainsFunc(l.result.files, func(f *file) bool { return len(f.takers) == 0 && f.cut == nil && len(p.table.swaps) == 0 })
 }
 
 // assumeReplaced looks for an unanswered result, or a cut, that took a file away.
@@ -171,7 +189,7 @@ func (p *replay) assumeReplaced(f *file) bool {
 	if l := certainOf(f.takers); l != nil {
 		return p.assume(l)
 	}
-	return p.assumeCut(f) || slices.ContainsFunc(f.takers, func(l *lease) bool {
+	return p.assumeSwapped(f) || p.assumeCut(f) || slices.ContainsFunc(f.takers, func(l *lease) bool {
 		return l.result != nil && len(l.result.files) == 0 && p.assume(l)
 	}) || slices.ContainsFunc(f.takers, p.assume)
 }
@@ -182,6 +200,7 @@ func (p *replay) apply(l *lease) {
 		p.applyJob(l)
 		return
 	}
+	p.dropSwapped(l)
 	for i, r := range l.result.runs {
 		cell, position := p.table.cell(l.result.cells[i]), p.firstPosition(r)
 		for _, f := range r.files {
@@ -274,7 +293,7 @@ func (p *replay) insert(l *lease, f *file, at place) {
 		p.violate(3, "run moved", by(l.result.first), "%v belongs in cell %v, and was shown in %v", f, *at.cell.key, *f.cell)
 	}
 	p.serials++
-	f.live, f.place = true, at
+	f.live, f.place, f.written = true, at, l.writingOf(f)
 	f.place.serial = p.serials
 	at.cell.files.Set(f)
 }

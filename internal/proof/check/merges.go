@@ -17,9 +17,13 @@ func (l *lease) mayNeedCuts() bool {
 	return l.hasCuts || l.isPart() || slices.ContainsFunc(l.inputRuns, func(r shownRun) bool { return totalOf(r.files).bytes >= full })
 }
 
-// resolveMerges works out from when each part may have been ended by something that gives its whole merge up.
-func (c *Checker) resolveMerges() {
+// resolveJobs works out from when each job may have been ended by an operator, and each part by whatever gives its
+// whole merge up. It needs to know what every result may have committed.
+func (c *Checker) resolveJobs() {
 	for _, l := range c.leaseOrder {
+		if l.kind == attempt {
+			l.givenUp = min(l.givenUp, c.inputsTakenFrom(l))
+		}
 		if !l.isPart() {
 			continue
 		}

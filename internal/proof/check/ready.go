@@ -158,7 +158,7 @@ func (c *Checker) quietSince(t *table, in *cell, before time.Duration) (last mom
 // fan-in divides its cell's ingests. Such a job never waits for quiet.
 func (l *lease) isFullBlock(c *cell) bool {
 	fanIn := int(l.table.spec.GetPolicy().GetFanIn())
-	if len(l.inputRuns) != fanIn || len(l.table.cuts) > 0 || l.table.imported || slices.ContainsFunc(l.inputs, func(f *file) bool { return f.maker.kind != ingest }) {
+	if len(l.inputRuns) != fanIn || len(l.table.cuts)+len(l.table.swaps) > 0 || l.table.imported || slices.ContainsFunc(l.inputs, func(f *file) bool { return f.maker.kind != ingest }) {
 		return false
 	}
 	older, inside, smallest, largest := 0, 0, ^uint64(0), uint64(0)

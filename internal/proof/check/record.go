@@ -33,6 +33,7 @@ type table struct {
 	respecified, importBegan, importEnded time.Duration
 	leases                                []*lease
 	reads                                 []*read
+	swaps                                 []*swap
 	cuts                                  []*cut
 	// sequences holds the ingests that may have committed each step of a producer.
 	sequences map[step][]*lease
@@ -126,6 +127,9 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 	case *tampv1.Call_Commit:
 		l := c.lease(request.Commit.GetToken())
 		use.result = c.result(l, request.Commit)
+		if s := use.result.swap; s != nil {
+			s.note(use)
+		}
 		if path := request.Commit.GetReplaces(); path != "" {
 			c.addReplacement(at, l, path)
 		}

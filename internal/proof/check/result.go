@@ -16,6 +16,7 @@ type result struct {
 	cells []*cellKey
 	drops drops
 	step  step
+	swap  *swap
 
 	// Set by Finish.
 	first stamp
@@ -30,6 +31,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 	r := &result{
 		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
+		swap:  c.swapOf(l, request.GetReplace()),
 		first: stamp{sent: never},
 	}
 	for _, sent := range request.GetRuns() {
@@ -38,7 +40,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 		r.cells = append(r.cells, c.cellKey(cellKey{sent.GetPartition(), sent.GetWindow()}))
 	}
 	for _, u := range l.uses {
-		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.step == r.step {
+		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.step == r.step && (old.swap == nil) == (r.swap == nil) {
 			return old
 		}
 	}

@@ -107,6 +107,20 @@ func at(position uint64, files ...*tampv1.File) *tampv1.Run {
 	return &tampv1.Run{Position: position, Files: files}
 }
 
+// replace commits an ingest in place of the table's one cell, which it read at a version.
+func (s *script) replace(written uint64, kind tampv1.VerdictKind) *tampv1.Run {
+	l := s.begin()
+	r := s.file(l, 1)
+	cells := &tampv1.Replacement{TableId: s.id, Incarnation: 1, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Written: written}}}
+	s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: []*tampv1.Run{r}, Replace: cells}), kind)
+	return r
+}
+
+func (s *script) settled(runs ...*tampv1.Run) {
+	s.list(runs...)
+	s.record(true, &Event_Inventory{&Inventory{Settled: true}})
+}
+
 func (s *script) scan(runs ...*tampv1.Run) { s.read(&Read{Runs: runs, Scanned: true}) }
 
 func pollCall() *tampv1.Call {

@@ -154,7 +154,7 @@ func (c *Checker) checkRemoval(r removal) {
 
 // replacedFrom is the earliest time at which a committed file can have left its table.
 func (f *file) replacedFrom() time.Duration {
-	from := f.maker.table.dropSent
+	from := min(f.maker.table.dropSent, f.maker.table.swappedFrom(f, f.maker.result.first.sent))
 	if f.cut != nil {
 		from = min(from, f.cut.sent)
 	}

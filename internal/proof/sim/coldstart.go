@@ -15,6 +15,13 @@ func (w *world) awaitColdStarts() {
 		leader := w.leaderOf(g)
 		return leader != nil && leader.shard.Catalog().AfterColdStart()
 	}
+	// The pause begins with a shard's first entry, so it is timed from when every shard has a leader.
+	w.await(resumeWithin, func() string {
+		if slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
+			return "a shard lacks a leader"
+		}
+		return ""
+	})
 	if !slices.ContainsFunc(w.groups, paused) {
 		return
 	}

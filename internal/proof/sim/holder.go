@@ -108,7 +108,7 @@ func (h *holder) commit(request *tampv1.CommitRequest, done func(tampv1.VerdictK
 	h.send(request, func(verdict *tampv1.Verdict) {
 		h.verdict = verdict
 		done(verdict.GetKind())
-		if verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
+		if verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID || verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_CONFLICT {
 			h.release(tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
 		} else {
 			h.end()

@@ -48,11 +48,16 @@ func TestSeeds(t *testing.T) {
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
 		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup step: KIND_FAIL", "backup exported",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
-		"checked: tokens from blocks", "block released",
+		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
+		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
+		"checked: timely job starts beside a failing table",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
 	for _, kind := range faultKinds() {
 		states = append(states, "fault: "+kind.name)
+	}
+	if timed, all := summary.Reached["checked: timely job starts"], summary.Reached["checked: first attempts"]; 2*timed < all {
+		t.Errorf("only %d of %d jobs had their start timed", timed, all)
 	}
 	for _, state := range states {
 		if summary.Reached[state] == 0 {

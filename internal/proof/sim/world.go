@@ -77,6 +77,9 @@ func (w *world) start() {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
 	}
+	if w.plan.replacing {
+		w.startClient("replacer", startReplacer)
+	}
 	w.startClient("archivist", startArchivist)
 	w.startFaults()
 }
@@ -243,6 +246,8 @@ type plan struct {
 	cutting bool
 	// In a run with blocks, writers take tokens ahead of time.
 	blocks bool
+	// In a replacing run, a writer replaces cells that it has read.
+	replacing bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
 	calmFor time.Duration
 
@@ -282,9 +287,10 @@ func (w *world) drawPlan() *plan {
 	}
 	inParts := w.oneIn(3) && p.writers < 8
 	p.keyShape, p.cutting, p.calmFor = crowdedKeys, !w.oneIn(5), w.between(0, 8*time.Second)
-	p.blocks = w.oneIn(2)
+	p.blocks, p.replacing = w.oneIn(2), w.oneIn(4)
 	if inParts {
-		p.keyShape = w.drawKeyShape()
+		// Parts are many, and a lone slot would take minutes over them.
+		p.keyShape, p.slots = w.drawKeyShape(), p.slots+2
 	}
 	for i := range int(shape.shards) + w.IntN(3) {
 		p.tables = append(p.tables, &tampv1.TableSpec{
