@@ -128,6 +128,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		formats:        map[string]int{},
 		leases:         newLeaseSet(),
 		blocks:         newBlockSet(),
+		slabPool:       slabPool{byHash: map[uint64]*slab{}},
 		waiting:        map[uint64]*Job{},
 		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
 		dueGarbage:     newTimedSet(),

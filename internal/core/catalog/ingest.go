@@ -82,7 +82,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from origin) {
 
 func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	c.raiseVersion(t)
-	s := c.slabOf(t, run.Cell)
+	s := c.slabFor(t, run.Cell)
 	t.lastPosition++
 	at, pairs := Place{s.cell, t.lastPosition}, s.counter.pairs
 	facts := Facts{

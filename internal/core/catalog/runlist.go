@@ -69,7 +69,7 @@ type runList struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint  btree.PathHint
-	label string // The partition in the key of the page that was last added.
+	label string // The partition that was last given to a page's key or to a slab.
 	slabs slabs  // An Image has none.
 	marks []mark // Oldest first. Replaced, never changed.
 	sum   uint64 // See digest.go.
@@ -157,7 +157,7 @@ func (c *cellScan) add(p *page, key []byte) bool {
 // It moves the hint, so it is not for an Image.
 func (l *runList) around(s Span, margin int, buf []Run) []Run {
 	var runs []Run
-	if slab := l.slabs.byCell[s.Cell]; slab != nil {
+	if slab := l.slabOf(s.Cell); slab != nil {
 		runs = slab.around(s, margin, buf)
 	} else {
 		runs = l.aroundInPages(s, margin, buf)
@@ -212,7 +212,7 @@ func (l *runList) aroundInPages(s Span, margin int, buf []Run) []Run {
 // If the places are in different cells, the caller has flushed the slabs.
 func (l *runList) splice(first, last Place, packed string) {
 	l.sum += sumRecords(packed)
-	if slab := l.slabs.byCell[first.Cell]; slab != nil && first.Position >= slab.first {
+	if slab := l.slabOf(first.Cell); slab != nil && first.Position >= slab.first {
 		slab.splice(first, last, packed)
 		return
 	} else if slab != nil {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,7 +19,7 @@ import (
 
 const (
 	// A shard has at most this many slabs. Beyond that the oldest is flushed.
-	maxSlabs = 4096
+	maxSlabs = 8192
 	// A slab is flushed at this size.
 	maxSlabBytes = 4 * maxPageBytes
 )
@@ -25,6 +27,7 @@ const (
 type slab struct {
 	list  *runList
 	cell  Cell
+	hash  uint64
 	index int // In the list's slabs.
 	// The packed runs, and the position of the first.
 	packed strings.Builder
@@ -68,42 +71,58 @@ func (s *slab) around(span Span, margin int, buf []Run) []Run {
 
 // slabs are those of one table.
 type slabs struct {
-	pool   *slabPool
-	byCell map[Cell]*slab
-	all    []*slab
+	pool  *slabPool
+	table uint64
+	all   []*slab
 }
 
 // A slabPool holds a shard's slabs from the oldest to the newest, and spare ones.
 type slabPool struct {
+	// One map for all tables costs fewer cache misses than one for each. Of two cells with one hash, only one has a slab.
+	byHash         map[uint64]*slab
 	oldest, newest *slab
-	count          int
 	spare          []*slab
 }
 
-// slabOf returns the slab for a cell's next run. The caller must add one.
-func (c *Catalog) slabOf(t *Table, cell Cell) *slab {
-	if s := t.runs.slabs.byCell[cell]; s != nil {
+func hashCell(table uint64, cell Cell) uint64 {
+	return mix(table, uint64(cell.Window), xxhash.Sum64String(cell.Partition))
+}
+
+// slabOf returns a cell's slab, or nil.
+func (l *runList) slabOf(cell Cell) *slab {
+	if len(l.slabs.all) == 0 {
+		return nil
+	}
+	if s := l.slabs.pool.byHash[hashCell(l.slabs.table, cell)]; s != nil && s.list == l && s.cell == cell {
 		return s
 	}
-	pool := &c.slabPool
-	if pool.count == maxSlabs {
+	return nil
+}
+
+// slabFor returns the slab for a cell's next run. The caller must add one.
+func (c *Catalog) slabFor(t *Table, cell Cell) *slab {
+	l, pool := &t.runs, &c.slabPool
+	if s := l.slabOf(cell); s != nil {
+		return s
+	}
+	hash := hashCell(t.table, cell)
+	if other := pool.byHash[hash]; other != nil {
+		other.flush()
+	} else if len(pool.byHash) == maxSlabs {
 		pool.oldest.flush()
 	}
-	s := pool.take()
-	s.list, s.cell = &t.runs, cell.Detached()
-	c.runs = t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, c.runs)
-	s.whole = len(c.runs) == 0
+	if cell.Partition != l.label {
+		l.label = strings.Clone(cell.Partition)
+	}
+	c.runs = l.around(Place{cell, math.MaxUint64}.Span(), 1, c.runs)
+	s := pool.take(hash)
+	s.list, s.cell, s.index, s.whole = l, Cell{l.label, cell.Window}, len(l.slabs.all), len(c.runs) == 0
 	if !s.whole {
 		facts := c.runs[0].Facts()
 		s.nextNumber = facts.Last + 1
 		s.counter.see(&t.tableState, s.cell, c.runs[0].Bytes, &facts)
 	}
-	own := &t.runs.slabs
-	if own.byCell == nil {
-		own.pool, own.byCell = pool, map[Cell]*slab{}
-	}
-	s.index = len(own.all)
-	own.byCell[s.cell], own.all = s, append(own.all, s)
+	l.slabs = slabs{pool, t.table, append(l.slabs.all, s)}
 	return s
 }
 
@@ -120,7 +139,6 @@ func (s *slab) end(packed string) {
 	last := own.all[len(own.all)-1]
 	own.all[s.index], last.index = last, s.index
 	own.all = own.all[:len(own.all)-1]
-	delete(own.byCell, s.cell)
 	own.pool.give(s)
 }
 
@@ -134,7 +152,7 @@ func (s *slab) splice(first, last Place, packed string) {
 }
 
 func (l *runList) flushCell(cell Cell) {
-	if s := l.slabs.byCell[cell]; s != nil {
+	if s := l.slabOf(cell); s != nil {
 		s.flush()
 	}
 }
@@ -155,7 +173,7 @@ func (l *runList) flushAll() {
 }
 
 // take returns an empty slab, as the newest.
-func (p *slabPool) take() (s *slab) {
+func (p *slabPool) take(hash uint64) (s *slab) {
 	if n := len(p.spare); n > 0 {
 		s, p.spare = p.spare[n-1], p.spare[:n-1]
 	} else {
@@ -166,8 +184,7 @@ func (p *slabPool) take() (s *slab) {
 	} else {
 		s.older.newer = s
 	}
-	p.newest = s
-	p.count++
+	p.newest, s.hash, p.byHash[hash] = s, hash, s
 	return s
 }
 
@@ -182,7 +199,7 @@ func (p *slabPool) give(s *slab) {
 	} else {
 		s.newer.older = s.older
 	}
-	p.count--
+	delete(p.byHash, s.hash)
 	*s = slab{}
 	p.spare = append(p.spare, s)
 }

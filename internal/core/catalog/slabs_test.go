@@ -57,8 +57,8 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 				both(commitOf(req))
 			}
 		}
-		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) || lazy.slabPool.count != 0 {
-			t.Fatalf("seed %d: the replicas differ, or %d slabs are left", seed, lazy.slabPool.count)
+		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) || len(lazy.slabPool.byHash) != 0 {
+			t.Fatalf("seed %d: the replicas differ, or %d slabs are left", seed, len(lazy.slabPool.byHash))
 		}
 	}
 }

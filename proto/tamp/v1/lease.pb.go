@@ -568,6 +568,7 @@ func (x *BeginIngestRequest) GetTable() string {
 //
 // A block cannot be renewed. It lasts four times its duration_ms, so begin an ingest only within three times that
 // of sending this request. Renewing one of its tokens makes that an ordinary lease, which outlives the block.
+// An invalid or conflicting result may do so too, so go on renewing after one.
 // Releasing the block's own token closes those that were neither committed nor renewed.
 type TakeBlockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
