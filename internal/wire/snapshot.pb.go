@@ -552,7 +552,9 @@ type TableHeader struct {
 	// The revision at which the format options last changed, other than by added columns.
 	OptionsRevision uint64 `protobuf:"varint,62,opt,name=options_revision,json=optionsRevision,proto3" json:"options_revision,omitempty"`
 	// Oldest first.
-	Marks         []*SavedMark `protobuf:"bytes,63,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*SavedMark `protobuf:"bytes,63,rep,name=marks,proto3" json:"marks,omitempty"`
+	// While there is no mark, no run has a lower window.
+	LowestWindow  int64 `protobuf:"zigzag64,64,opt,name=lowest_window,json=lowestWindow,proto3" json:"lowest_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +741,13 @@ func (x *TableHeader) GetMarks() []*SavedMark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *TableHeader) GetLowestWindow() int64 {
+	if x != nil {
+		return x.LowestWindow
+	}
+	return 0
 }
 
 // In these cells, the runs up to a position are merged without waiting.
@@ -1817,7 +1826,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x91\x06\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xb6\x06\n" +
 	"\vTableHeader\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1841,7 +1850,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x02id\x18< \x01(\x04R\x02id\x12\x1b\n" +
 	"\tforget_ms\x18= \x01(\x03R\bforgetMs\x12)\n" +
 	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\x12*\n" +
-	"\x05marks\x18? \x03(\v2\x14.tamp.wire.SavedMarkR\x05marks\"M\n" +
+	"\x05marks\x18? \x03(\v2\x14.tamp.wire.SavedMarkR\x05marks\x12#\n" +
+	"\rlowest_window\x18@ \x01(\x12R\flowestWindow\"M\n" +
 	"\vForcedMerge\x12$\n" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\x80\x01\n" +

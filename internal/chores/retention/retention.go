@@ -126,7 +126,7 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 					break
 				}
 				seen, after = seen+1, t.ID()
-				if r := next(t.Retention(), now); r != nil {
+				if r := next(t.Retention(), now); r != nil && !t.Tidying() { // Otherwise drops could pile up.
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: t.ID(), Revision: t.Info().GetRevision(), Retention: r})
 				} else if Stalled(t.Retention(), now) {
 					stalledTables, example = stalledTables+1, t.Spec().GetName()

@@ -84,6 +84,7 @@ func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	c.raiseVersion(t)
 	s := c.slabFor(t, run.Cell)
 	t.lastPosition++
+	t.lowestWindow = min(t.lowestWindow, run.Window)
 	at, pairs := Place{s.cell, t.lastPosition}, s.counter.pairs
 	facts := Facts{
 		First: s.nextNumber, Last: s.nextNumber, Written: t.version,

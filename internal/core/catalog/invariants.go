@@ -60,6 +60,9 @@ func (c *Catalog) checkTable(t *Table) error {
 		return err
 	}
 	for run := range t.Runs {
+		if run.Window < t.lowestWindow && !t.Tidying() {
+			return fmt.Errorf("the run at %v is below the lowest window, %d", run.Place, t.lowestWindow)
+		}
 		if t.retention != nil && run.Window < t.retention.GetCutoff() {
 			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.retention.GetCutoff())
 		}

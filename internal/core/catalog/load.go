@@ -96,6 +96,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		p := r.upgradePage(c, t, string(data))
 		t.runs.load(p)
 	}
+	t.lowestWindow = h.GetLowestWindow()
 	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -119,6 +120,7 @@ func (c *Catalog) tidy() {
 // tidyMark makes garbage of a mark's runs while the budget lasts, and reports whether none is left.
 // If the runs are still listed, it also tells readers that they have gone.
 func (c *Catalog) tidyMark(t *Table, m *mark, listed bool) (done bool) {
+	c.touch(t)
 	for more := true; more; {
 		if c.tidyBudget <= 0 {
 			return false
@@ -128,7 +130,7 @@ func (c *Catalog) tidyMark(t *Table, m *mark, listed bool) (done bool) {
 			first, last Place
 			packed      = c.tidied[:0]
 		)
-		m.next, more = t.runs.stretch(m.cells, m.through, m.next, func(run *Run) bool {
+		end := t.runs.stretch(m.cells, m.through, m.next, func(run *Run) bool {
 			// The run that ends a step stays for now, but its pair with the one before goes.
 			counter.see(&t.tableState, run.Cell, run.Bytes, new(run.Facts()))
 			if len(packed) >= tidyStepBytes {
@@ -145,7 +147,8 @@ func (c *Catalog) tidyMark(t *Table, m *mark, listed bool) (done bool) {
 			c.tidyBudget--
 			return true
 		})
-		c.tidied, m.next.Cell = packed, m.next.Detached()
+		c.tidied, m.next, more = packed, Place{end.next.Detached(), end.next.Position}, end.more
+		t.lowestWindow = min(t.lowestWindow, end.window)
 		c.tidyBudget -= tidySeekCost
 		if len(packed) > 0 {
 			holds := c.backups.inForce()
@@ -164,19 +167,27 @@ func firstPlaceIn(cells *tampv1.Cells) Place {
 	return Place{Cell: Cell{cells.GetPartition(), minWindow}}
 }
 
+// A stretchEnd says where the next stretch may start, and whether there can be one.
+type stretchEnd struct {
+	next Place
+	more bool
+	// That of the run which ended the stretch by not belonging to it, if one did.
+	window int64
+}
+
 // stretch shows visit the adjacent runs from a place on, marked or not, for as long as they are in some cells and
-// not past a position. It returns where the next such runs may start, and whether there can be any.
-func (l *runList) stretch(cells *tampv1.Cells, through uint64, from Place, visit func(*Run) bool) (next Place, more bool) {
+// not past a position.
+func (l *runList) stretch(cells *tampv1.Cells, through uint64, from Place, visit func(*Run) bool) stretchEnd {
 	for run := range l.stored(from) {
 		if !run.In(cells) || run.Position > through {
-			next.Cell = cellAfter(run.Cell, cells)
-			return next, cells.Partition == nil || next.Partition == cells.GetPartition()
+			next := cellAfter(run.Cell, cells)
+			return stretchEnd{Place{Cell: next}, cells.Partition == nil || next.Partition == cells.GetPartition(), run.Window}
 		}
 		if !visit(run) {
-			return run.Place, true
+			return stretchEnd{run.Place, true, math.MaxInt64}
 		}
 	}
-	return next, false
+	return stretchEnd{window: math.MaxInt64}
 }
 
 // cellAfter returns the first cell after another whose window is among those of some cells.

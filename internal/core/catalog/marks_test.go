@@ -114,6 +114,31 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	}
 }
 
+func TestACutoffSearchesThePartitionsOnlyIfItPassesAWindow(t *testing.T) {
+	c := newBackedUp()
+	var cells []Cell
+	for partition := range 2000 {
+		cells = append(cells, Cell{fmt.Sprint(partition), 10}, Cell{fmt.Sprint(partition), 20 + int64(partition%2)})
+	}
+	req, _ := c.ingestInto(cells)
+	c.do(commitOf(req))
+	for _, step := range []struct {
+		cutoff   int64
+		searches bool
+		left     uint64
+	}{{10, false, 4000}, {11, true, 2000}, {20, false, 2000}, {21, true, 1000}, {21, false, 1000}} {
+		move := dropOf(c, nil)
+		move.GetAlterTable().Retention = &tampv1.Retention{Seconds: 1, Cutoff: step.cutoff}
+		c.do(move)
+		searches := c.Tidying()
+		c.Catalog = reloaded(t, c.Catalog)
+		c.finishTidying()
+		if left := c.Table("t").size.runs; searches != step.searches || left != step.left || c.Check() != nil {
+			t.Errorf("at cutoff %d, searching is %v and %d runs are left (%v)", step.cutoff, searches, left, c.Check())
+		}
+	}
+}
+
 // BenchmarkLongestApply reports the longest that one entry holds the loop, for changes to a table of 2 million runs.
 func BenchmarkLongestApply(b *testing.B) {
 	const runs = 2_000_000

@@ -31,11 +31,16 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 	}
 }
 
+// retain searches the table only if the cutoff has passed its lowest window, since a search visits every partition.
+// That search also finds the new lowest.
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
-	if c.setRetention(t, r); t.retention != nil && r.GetCutoff() > math.MinInt64 {
-		c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+	c.setRetention(t, r)
+	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (r.GetCutoff() <= t.lowestWindow && !t.Tidying()) {
+		return
 	}
+	t.lowestWindow = math.MaxInt64
+	c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
 }
 
 // expired says why the table takes no runs in a window, or "".

@@ -95,11 +95,11 @@ func (t *Table) cellVersions(cells *tampv1.Cells) (versions []cellVersion, ok bo
 		runs++
 		return runs <= maxReplacedRuns
 	}
-	next, more := firstPlaceIn(cells), true
-	for seeks := 0; more && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
-		next, more = t.runs.stretch(cells, math.MaxUint64, next, visit)
+	end := stretchEnd{next: firstPlaceIn(cells), more: true}
+	for seeks := 0; end.more && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
+		end = t.runs.stretch(cells, math.MaxUint64, end.next, visit)
 	}
-	return versions, !more
+	return versions, !end.more
 }
 
 // dropReplaced precedes the adding of a result's runs.

@@ -158,7 +158,7 @@ func (w *snapshotWriter) table(im *Image) {
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 		Kept:      uint64(len(im.kept)),
 		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
-		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, Marks: saveMarks(im.runs.marks),
+		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.marks),
 	}
 	im.producers.Scan(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))

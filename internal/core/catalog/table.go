@@ -36,6 +36,7 @@ type tableState struct {
 	version        uint64
 	revision       uint64
 	lastPosition   uint64
+	lowestWindow   int64 // While the table is not tidying, no run has a lower one.
 	dropped        bool
 	mergingPaused  bool
 	deletingPaused bool
@@ -192,7 +193,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 
 func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
-		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(),
+		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
 		runs: newRunList(), producers: newProducers(),
 	}}
 	c.tables[id] = t

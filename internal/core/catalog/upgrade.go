@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -47,7 +48,7 @@ func (r *snapshotReader) upgradeHeader(h *wire.CatalogHeader) {
 // upgradeTable numbers the table: level 0 forgot none, so its snapshots have no ids.
 func (r *snapshotReader) upgradeTable(c *Catalog, h *wire.TableHeader) {
 	if r.levelZero {
-		h.Id = c.tableID(uint64(len(c.tables)) + 1)
+		h.Id, h.LowestWindow = c.tableID(uint64(len(c.tables))+1), math.MinInt64
 	}
 }
 
