@@ -74,17 +74,23 @@ func NewSecret() string { return secret.New() }
 
 // CreateCredential gives a secret a name and a role. Only its digest is sent. Repeating the call is safe.
 func (c *Client) CreateCredential(ctx context.Context, name string, role tampv1.Role, text string) error {
+	return c.CreateLimitedCredential(ctx, name, role, "", text)
+}
+
+// CreateLimitedCredential is [Client.CreateCredential] for only the tables whose names start with a prefix.
+func (c *Client) CreateLimitedCredential(ctx context.Context, name string, role tampv1.Role, prefix, text string) error {
 	if err := secret.Check(text); err != nil {
 		return err
 	}
-	_, err := change(ctx, c, tampv1.TampClient.CreateCredential, &tampv1.CreateCredentialRequest{Name: name, Role: role, Digest: secret.Digest(text)})
+	_, err := change(ctx, c, tampv1.TampClient.CreateCredential,
+		&tampv1.CreateCredentialRequest{Name: name, Role: role, Tables: prefix, Digest: secret.Digest(text)})
 	return err
 }
 
 // ResumeCredential ends the suspension that an override puts on a listed credential. Be sure that it was never revoked.
 func (c *Client) ResumeCredential(ctx context.Context, listed *tampv1.Credential) error {
 	_, err := change(ctx, c, tampv1.TampClient.CreateCredential,
-		&tampv1.CreateCredentialRequest{Name: listed.GetName(), Role: listed.GetRole(), Digest: listed.GetDigest()})
+		&tampv1.CreateCredentialRequest{Name: listed.GetName(), Role: listed.GetRole(), Tables: listed.GetTables(), Digest: listed.GetDigest()})
 	return err
 }
 

@@ -97,9 +97,10 @@ type credentialCmd struct {
 }
 
 type credentialCreateCmd struct {
-	Name string `arg:"" help:"A name that has not been used, such as etl-2027."`
-	Role string `required:"" commandLineOnly:"" enum:"reader,writer,worker,admin" help:"reader, writer, worker or admin."`
-	Out  string `required:"" commandLineOnly:"" placeholder:"FILE" help:"The file to make."`
+	Name   string `arg:"" help:"A name that has not been used, such as etl-2027."`
+	Role   string `required:"" commandLineOnly:"" enum:"reader,writer,worker,admin" help:"reader, writer, worker or admin."`
+	Tables string `placeholder:"PREFIX" commandLineOnly:"" help:"Limit it to the tables whose names start with this, such as team-a/. A worker then gets only their jobs."`
+	Out    string `required:"" commandLineOnly:"" placeholder:"FILE" help:"The file to make."`
 	connectFlags
 }
 
@@ -110,7 +111,7 @@ func (c *credentialCreateCmd) Run(ctx context.Context, out *console) error {
 		if err := secret.WritePrivate(c.Out, []byte(text+"\n")); err != nil {
 			return fmt.Errorf("no credential was made: %w", err)
 		}
-		err := conn.CreateCredential(ctx, c.Name, tampv1.Role(tampv1.Role_value["ROLE_"+strings.ToUpper(c.Role)]), text)
+		err := conn.CreateLimitedCredential(ctx, c.Name, tampv1.Role(tampv1.Role_value["ROLE_"+strings.ToUpper(c.Role)]), c.Tables, text)
 		if errors.Is(err, client.ErrUnknown) {
 			return fmt.Errorf("%w\n%s is kept, and works if \"tamp credential list\" comes to show %s", err, c.Out, c.Name)
 		}
@@ -198,9 +199,9 @@ func (c *credentialListCmd) Run(ctx context.Context, out *console) error {
 		if c.JSON {
 			return printJSONLines(out.stdout, credentials)
 		}
-		g := newGrid(out.stdout, "NAME", "ROLE", "REVOKED", "SUSPENDED")
+		g := newGrid(out.stdout, "NAME", "ROLE", "REVOKED", "SUSPENDED", "TABLES")
 		for _, credential := range credentials {
-			g.row(credential.Name, access.RoleName(credential.Role), yesNo(credential.Revoked), yesNo(credential.Suspended))
+			g.row(credential.Name, access.RoleName(credential.Role), yesNo(credential.Revoked), yesNo(credential.Suspended), credential.Tables+"*")
 		}
 		return g.flush()
 	})

@@ -131,6 +131,9 @@ func printMembers(g *grid, s *tampv1.ClusterStatus) {
 func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	t := s.Totals
 	g.row()
+	if s.Tables != "" {
+		g.row("Limit", fmt.Sprintf("only tables that start with %q are listed; the totals are of the whole cluster", s.Tables))
+	}
 	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file"))
 	g.row("Backlog", describeBacklog(t))
 	g.row("Jobs", fmt.Sprintf("%s running, %s waiting to retry, %s committed, %s a second",
@@ -178,13 +181,13 @@ func printWorstTables(g *grid, tables []*tampv1.Table) {
 
 func printWorkers(g *grid, s *tampv1.ClusterStatus) {
 	g.row()
-	g.row("WORKER", "BUILD", "FORMATS", "SLOTS", "IDLE", "JOBS", "DOOR", "LAST HEARD")
+	g.row("WORKER", "BUILD", "FORMATS", "SLOTS", "IDLE", "JOBS", "DOOR", "LAST HEARD", "TABLES")
 	for _, w := range s.Workers {
 		build := w.Build
 		if w.Blocked {
 			build += " (blocked)"
 		}
-		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000))
+		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000), w.Tables+"*")
 	}
 	if unlisted := s.WorkerCount - uint64(len(s.Workers)); unlisted > 0 {
 		g.row("And " + count(unlisted) + " more.")

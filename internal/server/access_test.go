@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -12,6 +13,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/tamp/client"
@@ -160,6 +164,70 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 	// A browser adds a password that it remembers to another page's requests too.
 	if code, _ := s.browse("admin", http.MethodPost, "/v1/tables/t/pins", "Origin", "https://page.example"); code != http.StatusForbidden {
 		t.Errorf("from another origin: %d", code)
+	}
+}
+
+// What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
+const (
+	ownTables = "BeginIngest Pin ListFiles GetTable CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll " +
+		"begin_ingest pin poll"
+	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
+)
+
+// aim makes a request name a table, in whichever field it has for that.
+func aim(request protoreflect.Message, table string) proto.Message {
+	fields := request.Descriptor().Fields()
+	for _, name := range []protoreflect.Name{"table", "prefix", "tables", "name"} {
+		if field := fields.ByName(name); field != nil && field.Kind() == protoreflect.StringKind {
+			request.Set(field, protoreflect.ValueOfString(table))
+			break
+		}
+	}
+	if spec := fields.ByName("spec"); spec != nil {
+		aim(request.Mutable(spec).Message(), table)
+	}
+	return request.Interface()
+}
+
+func TestEveryCallWithACredentialForSomeTables(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	s.createLimited("team", tampv1.Role_ROLE_ADMIN, "ours/")
+	conn := s.dial(0, withTLS(s.tls))
+	walkTables := func(call string, denied func(table string) bool) {
+		for _, table := range []string{"ours/t", "t", "ourselves"} {
+			allowed := slices.Contains(strings.Fields(ownLeases), call) || table == "ours/t" && slices.Contains(strings.Fields(ownTables), call)
+			if denied(table) == allowed {
+				t.Errorf("%s of %q: allowed is %v, want %v", call, table, !allowed, allowed)
+			}
+		}
+	}
+	service := tampv1.File_proto_tamp_v1_tamp_proto.Services().Get(0)
+	for i := range service.Methods().Len() {
+		method := service.Methods().Get(i)
+		walkTables(string(method.Name()), func(table string) bool {
+			stream, err := conn.NewStream(s.as("team"), &grpc.StreamDesc{ServerStreams: true}, fmt.Sprintf("/%s/%s", service.FullName(), method.Name()))
+			check(t, err)
+			_ = stream.SendMsg(aim(dynamicpb.NewMessage(method.Input()), table)) // A failed send shows its cause in the receive.
+			return status.Code(stream.RecvMsg(&emptypb.Empty{})) == codes.PermissionDenied
+		})
+	}
+	team := s.client("team", s.addresses...)
+	kinds := (&tampv1.Call{}).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
+	for i := range kinds.Len() {
+		walkTables(string(kinds.Get(i).Name()), func(table string) bool {
+			call := &tampv1.Call{}
+			aim(call.ProtoReflect().Mutable(kinds.Get(i)).Message(), table)
+			answer, err := team.Do(s.as("nobody"), call)
+			check(t, err)
+			return answer.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_DENIED
+		})
+	}
+	for path, allowed := range map[string]bool{
+		"/": true, "/dashboard/main.js": true, "/v1/overview": true, "/metrics": false, "/debug/pprof/heap": false, "/v1/tables/t": false, "/v1/credentials": false,
+	} {
+		if code, _ := s.browse("team", http.MethodGet, path); (code == http.StatusOK) != allowed || !allowed && code != http.StatusForbidden {
+			t.Errorf("%s gives %d", path, code)
+		}
 	}
 }
 

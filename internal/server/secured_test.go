@@ -77,9 +77,11 @@ func startSecured(t *testing.T, members int, options client.InitOptions) *secure
 	return s
 }
 
-func (s *secured) create(name string, role tampv1.Role) {
+func (s *secured) create(name string, role tampv1.Role) { s.createLimited(name, role, "") }
+
+func (s *secured) createLimited(name string, role tampv1.Role, tables string) {
 	s.secrets[name] = client.NewSecret()
-	check(s.t, s.root.CreateCredential(s.t.Context(), name, role, s.secrets[name]))
+	check(s.t, s.root.CreateLimitedCredential(s.t.Context(), name, role, tables, s.secrets[name]))
 }
 
 func (s *secured) client(name string, addresses ...string) *client.Client {

@@ -233,6 +233,9 @@ func (v *verifier) reportIfUnknown(ctx context.Context, table string, id uint64,
 	askCtx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
 	unknown, err := v.Client.FindUnknown(askCtx, id, paths)
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+		return nil // A credential that is limited to some tables can still check their own files.
+	}
 	if err != nil {
 		return err
 	}

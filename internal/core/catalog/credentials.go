@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,7 @@ type credentialSpec interface {
 	GetName() string
 	GetRole() tampv1.Role
 	GetDigest() []byte
+	GetTables() string
 }
 
 func checkCredential(req credentialSpec) error {
@@ -41,7 +43,7 @@ func checkCredential(req credentialSpec) error {
 	case len(req.GetDigest()) != digestBytes:
 		return fmt.Errorf("the digest must be the %d bytes of the secret's SHA-256", digestBytes)
 	}
-	return checkCredentialName(req.GetName())
+	return cmp.Or(checkCredentialName(req.GetName()), checkText("the prefix of tables", req.GetTables(), maxLabelBytes))
 }
 
 func checkCredentialName(name string) error {
@@ -55,18 +57,19 @@ func checkCredentialName(name string) error {
 }
 
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
-	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest()}
+	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest(), Tables: req.GetTables()}
 	for _, old := range c.credentials.GetCredentials() {
 		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
+		repeat := sameName && sameSecret && old.Role == req.GetRole() && old.Tables == req.GetTables()
 		switch {
-		case sameName && sameSecret && old.Role == req.GetRole() && old.Suspended:
+		case repeat && old.Suspended:
 			if c.LostHistory() {
 				refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, `the store has yet to say whether %q was revoked; see "tamp status"`, old.Name)
 				refusal.Refusal.RetryAfterMs = 200
 				return refusal
 			}
 			return c.copyCredential(made)
-		case sameName && sameSecret && old.Role == req.GetRole() && !old.Revoked:
+		case repeat && !old.Revoked:
 			return &wire.Outcome{Credential: old}
 		case sameName:
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS, "the name %q is taken, and stays so after a revocation; choose another", old.Name)
@@ -110,7 +113,7 @@ func (c *Catalog) revokeCredential(name string) *wire.Outcome {
 	// Copies can share a name, if shard 0 has forgotten the first.
 	for i, old := range list {
 		if old.Name == name {
-			revoked = &tampv1.Credential{Name: old.Name, Role: old.Role, Digest: old.Digest, Revoked: true}
+			revoked = &tampv1.Credential{Name: old.Name, Role: old.Role, Digest: old.Digest, Tables: old.Tables, Revoked: true}
 			list[i] = revoked
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -20,7 +21,7 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 	case t != nil:
 		jobs = slices.Values(t.jobList)
 	}
-	chosen := oldestJobs(jobs, filter.GetBuild(), limit+1, filter.GetFailing())
+	chosen := oldestJobs(withPrefix(jobs, filter.GetPrefix()), filter.GetBuild(), limit+1, filter.GetFailing())
 	found := make([]func() *tampv1.JobStatus, min(limit, len(chosen)))
 	for i := range found {
 		found[i] = chosen[i].status()
@@ -70,4 +71,18 @@ func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
 	}
 	cut()
 	return oldest
+}
+
+// withPrefix leaves out the jobs of tables whose names do not start with a prefix.
+func withPrefix(jobs iter.Seq[*Job], prefix string) iter.Seq[*Job] {
+	if prefix == "" {
+		return jobs
+	}
+	return func(yield func(*Job) bool) {
+		for j := range jobs {
+			if strings.HasPrefix(j.Table.spec.GetName(), prefix) && !yield(j) {
+				return
+			}
+		}
+	}
 }

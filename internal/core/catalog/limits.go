@@ -155,7 +155,8 @@ func checkPoll(req *tampv1.PollRequest) error {
 		return errors.New("the poll names no format")
 	}
 	err := cmp.Or(atMost("the number of formats", len(req.GetFormats()), maxFormats),
-		checkText("the worker's name", req.GetWorker(), maxLabelBytes), checkText("the build", req.GetBuild(), maxLabelBytes))
+		checkText("the worker's name", req.GetWorker(), maxLabelBytes), checkText("the build", req.GetBuild(), maxLabelBytes),
+		checkText("the prefix of tables", req.GetTables(), maxLabelBytes))
 	for _, format := range req.GetFormats() {
 		err = cmp.Or(err, checkName("a format", format))
 	}

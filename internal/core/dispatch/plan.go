@@ -13,6 +13,7 @@ const maxOpenMerges = 16
 // A taker is the worker that a job is sought for.
 type taker struct {
 	cuts    bool
+	tables  string         // The prefix of its pool, if it is in one.
 	failing *failingWorker // Nil unless it has lately failed.
 }
 
@@ -39,7 +40,7 @@ func (c *choice) bytes() uint64 {
 // next finds the job that should start next.
 func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
-	for t := f.queue.top(); t != nil && len(passed) < maxPassed; t = f.queue.top() {
+	for t := f.queue.first(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.first(by.tables) {
 		mayTry := by.failing.mayTry(d.now, t.ID())
 		if mayTry {
 			c, ok = d.nextOf(t, by.cuts)
@@ -83,7 +84,7 @@ func (d *Dispatcher) nextOf(t *table, cuts bool) (choice, bool) {
 // The claim is one of a batch of the given size.
 func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	poll := claim.GetPoll()
-	by := taker{cuts: poll.GetHonoursCuts(), failing: d.failures.workers[poll.GetWorker()]}
+	by := taker{cuts: poll.GetHonoursCuts(), tables: poll.GetTables(), failing: d.failures.workers[poll.GetWorker()]}
 	d.turn++
 	d.passed = false
 	for n := range poll.GetFormats() {
@@ -138,9 +139,10 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 // account charges a grant to its table, and ends the table's turn if it has had enough.
 func (d *Dispatcher) account(c *choice, claim *wire.Claim, batch int) {
 	t, f := c.table, c.table.format
-	if claim.GetClockFormat() == f.name {
+	if claim.GetClockFormat() == f.name && claim.GetPoll().GetTables() == "" {
 		f.offset = max(f.offset, time.Duration(claim.GetClock())-t.finish)
 	}
+	f.queue.setClock(claim.GetPoll().GetTables(), t.tag)
 	t.charge(min(c.bytes(), 2*t.Spec().GetPolicy().GetFullRunBytes()))
 	t.grants++
 	t.unsettled++

@@ -47,6 +47,7 @@ type queue struct {
 	tickets uint64
 	// The tag at which the last job started. A table that was idle joins here, so it saves up no credit.
 	clock time.Duration
+	pools []pool
 }
 
 func newQueue() queue {
@@ -59,7 +60,7 @@ func newQueue() queue {
 // enqueue gives a table that may have work a place in its format's queue.
 func (t *table) enqueue() {
 	if t.slot == 0 {
-		t.tag = max(t.tag, t.format.queue.clock)
+		t.tag = max(t.tag, t.format.queue.clockFor(t))
 		t.takePlace()
 	}
 }
@@ -94,7 +95,6 @@ func (s *share) expect(bytes uint64) time.Duration {
 // charge accounts for a job that is being granted.
 func (t *table) charge(bytes uint64) {
 	expected := t.expect(bytes)
-	t.format.queue.clock = t.tag
 	t.tag += t.weighed(expected)
 	t.running++
 	t.expected += expected
@@ -126,4 +126,10 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 	}
 	t.correct(took)
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
+}
+
+// Queued reports whether a table waits for a slot. It may turn out to have no job when its turn comes.
+func (d *Dispatcher) Queued(of *catalog.Table) bool {
+	t := d.tables[of.ID()]
+	return t != nil && t.slot != 0
 }

@@ -25,6 +25,8 @@ type Env interface {
 
 // A Door serves one node's clients.
 type Door struct {
+	poolPauses poolPauses
+
 	// Ballast counts as commands at the leaders. It lets a simulation crowd a door without the load.
 	Ballast int
 

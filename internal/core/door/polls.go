@@ -36,6 +36,7 @@ type waiter struct {
 type slots struct {
 	formats     []string
 	honoursCuts bool
+	tables      string // The prefix of their pool, if they are in one.
 	waiters     []*waiter
 }
 
@@ -46,10 +47,12 @@ func (d *Door) park(s *Session, call Call) {
 	if ms := claim.GetPoll().GetWaitMs(); ms > 0 {
 		wait = time.Duration(min(ms, uint64(longestWait.Milliseconds()))) * time.Millisecond
 	}
-	formats, cuts := claim.GetPoll().GetFormats(), claim.GetPoll().GetHonoursCuts()
-	i := slices.IndexFunc(s.idle, func(group *slots) bool { return slices.Equal(group.formats, formats) && group.honoursCuts == cuts })
+	formats, cuts, tables := claim.GetPoll().GetFormats(), claim.GetPoll().GetHonoursCuts(), claim.GetPoll().GetTables()
+	i := slices.IndexFunc(s.idle, func(group *slots) bool {
+		return slices.Equal(group.formats, formats) && group.honoursCuts == cuts && group.tables == tables
+	})
 	if i < 0 {
-		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, honoursCuts: cuts})
+		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, honoursCuts: cuts, tables: tables})
 	}
 	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
 	w.worker = d.workerOf(s, claim.GetPoll())
@@ -110,10 +113,14 @@ func (d *Door) claim() {
 }
 
 func (d *Door) claimFor(s *Session, group *slots) {
+	find := (*Door).linkWithWork
+	if group.tables != "" {
+		find = (*Door).linkForPool
+	}
 	for len(group.waiters) > 0 {
 		last := len(group.waiters) - 1
 		if w := group.waiters[last]; !w.done {
-			l, offer := d.linkWithWork(s, group)
+			l, offer := find(d, s, group)
 			if l == nil {
 				return
 			}
@@ -159,6 +166,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	switch {
 	case outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB:
 		w.session.avoid(l, d.now, outcome.GetRefusal().GetRetryAfterMs())
+		d.pausePool(l, claim)
 		d.free(claim)
 	case !w.done && outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
 		d.finish(w, catalog.NoJob()) // It was declined through another door.

@@ -65,7 +65,7 @@ func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
 			continue
 		}
 		detail.Workers = append(detail.Workers, &tampv1.Worker{
-			Name: w.poll.GetWorker(), Build: w.poll.GetBuild(), Formats: w.poll.GetFormats(),
+			Name: w.poll.GetWorker(), Build: w.poll.GetBuild(), Formats: w.poll.GetFormats(), Tables: w.poll.GetTables(),
 			Slots: max(w.poll.GetSlots(), w.mostIdle), IdleSlots: w.idle, Jobs: w.jobs,
 			SilentMs: uint64((now - w.heardAt).Milliseconds()),
 		})

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -41,8 +39,7 @@ func (s *Shard) takeCensus(now time.Duration) {
 			continue
 		}
 		jobs, _, quarantined := t.JobCounts()
-		ready := slices.ContainsFunc(s.leader.doors[0].offered, func(offer *wire.Offer) bool { return offer.GetFormat() == t.Spec().GetFormat() })
-		if !t.Merging() || jobs == quarantined && !ready {
+		if !t.Merging() || jobs == quarantined && !s.dispatcher.Queued(t) {
 			c.restingRuns += t.Backlog()
 		}
 	}

@@ -75,6 +75,10 @@ func (k *Keyring) checkUnary(ctx context.Context, req any, info *grpc.UnaryServe
 		return nil, err
 	}
 	defer leave()
+	caller := CallerOf(ctx)
+	if err := caller.confineRequest(req); err != nil {
+		return nil, err
+	}
 	resp, err := handler(ctx, req)
 	if err != nil && ctx.Err() != nil {
 		return nil, whyEnded(ctx)
@@ -90,7 +94,7 @@ func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.
 	defer leave()
 	// Only returning ends a stream whose handler is blocked on the client, so the handler gets its own goroutine.
 	done := make(chan error, 1)
-	go func() { done <- handler(service, admittedStream{stream, ctx}) }()
+	go func() { done <- handler(service, admittedStream{stream, ctx, CallerOf(ctx)}) }()
 	select {
 	case err = <-done:
 		if err == nil || ctx.Err() == nil {
@@ -110,10 +114,18 @@ func whyEnded(ctx context.Context) error {
 
 type admittedStream struct {
 	grpc.ServerStream
-	ctx context.Context
+	ctx    context.Context
+	caller Caller
 }
 
 func (s admittedStream) Context() context.Context { return s.ctx }
+
+func (s admittedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.caller.confineRequest(request)
+}
 
 // Pages puts the check before every page of a mux.
 func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
@@ -130,6 +142,10 @@ func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
 				return
 			}
 			defer leave()
+			if caller := CallerOf(ctx); pageRules[pattern]&anyScope == 0 && caller.Tables != "" {
+				refusePage(w, status.Convert(caller.confineRequest(nil)))
+				return
+			}
 			r = r.WithContext(ctx)
 		}
 		mux.ServeHTTP(w, r)

@@ -168,6 +168,7 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 		var sum digest
 		copy(sum[:], c.Digest)
 		caller := callerWith(sum, c.Name, c.Role)
+		caller.Tables = c.Tables
 		h := k.holders[sum]
 		switch {
 		case h != nil && h.revoked():

@@ -12,7 +12,7 @@ import (
 
 // A rule is the set of roles that may do something, with its exceptions. Admins may do everything,
 // so the zero rule, which is that of whatever is not listed, admits only them.
-type rule uint8
+type rule uint16
 
 const (
 	admins   rule = 0
@@ -25,6 +25,8 @@ const (
 	inOutage rule = 1 << 6
 	// public needs no credential.
 	public rule = 1 << 7
+	// anyScope admits a credential that is limited to some tables to a page. For calls, confine decides.
+	anyScope rule = 1 << 8
 )
 
 func (r rule) admits(role tampv1.Role) bool {
@@ -79,10 +81,10 @@ var pageRules = map[string]rule{
 	"GET /healthz": public,
 	readyPattern:   public,
 	// The gateway turns these into gRPC calls, which are checked as such.
-	"/v1/":                  everyone | inOutage,
+	"/v1/":                  everyone | inOutage | anyScope,
 	"GET /metrics":          readers | inOutage,
-	"GET /{$}":              readers | inOutage,
-	"GET /dashboard/{file}": readers | inOutage,
+	"GET /{$}":              readers | inOutage | anyScope,
+	"GET /dashboard/{file}": readers | inOutage | anyScope,
 }
 
 func ruleOfCall(call *tampv1.Call) rule {
@@ -107,6 +109,8 @@ type Caller struct {
 	Role tampv1.Role
 	// Owner marks the leases that it takes.
 	Owner uint64
+	// Tables is the prefix of the names of the tables that it is limited to, or "".
+	Tables string
 }
 
 type callerKey struct{}
@@ -120,12 +124,14 @@ func CallerOf(ctx context.Context) Caller {
 	return Caller{Role: tampv1.Role_ROLE_ADMIN}
 }
 
-// Refusal returns nil if the caller may make this call of a session.
+// Refusal returns nil if the caller may make this call of a session. It narrows a poll to the caller's tables.
 func (c *Caller) Refusal(call *tampv1.Call) *tampv1.Refusal {
-	if c.Role == tampv1.Role_ROLE_ADMIN {
-		return nil
+	if c.Role != tampv1.Role_ROLE_ADMIN {
+		if refusal := c.refusal(ruleOfCall(call)); refusal != nil {
+			return refusal
+		}
 	}
-	return c.refusal(ruleOfCall(call))
+	return c.confineCall(call)
 }
 
 // RefusalUnlessAdmin is for a handler whose requests differ in what they need.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -98,9 +99,16 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 // ListUnneeded implements tampv1.TampServer.
 func (s *Service) ListUnneeded(req *tampv1.ListUnneededRequest, stream tampv1.Tamp_ListUnneededServer) error {
 	ctx := stream.Context()
+	caller := access.CallerOf(ctx)
+	send := func(part *tampv1.Unneeded) error {
+		if !caller.Sees(part.Table) {
+			return nil
+		}
+		return stream.Send(part)
+	}
 	r := read[tampv1.Unneeded]{
-		method: tampv1.Tamp_ListUnneeded_FullMethodName, request: req, send: stream.Send,
-		local: func(shard uint32) error { return s.sendUnneeded(ctx, shard, req.Table, stream.Send) },
+		method: tampv1.Tamp_ListUnneeded_FullMethodName, request: req, send: send,
+		local: func(shard uint32) error { return s.sendUnneeded(ctx, shard, req.Table, send) },
 	}
 	if req.Table != "" {
 		return r.ofTable(ctx, s, req.Table)

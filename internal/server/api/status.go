@@ -35,6 +35,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 	if req.History {
 		own.History = s.watch.history.Own()
 	}
+	overview.Confine(own, access.CallerOf(ctx).Tables)
 	return own, nil
 }
 
@@ -52,15 +53,29 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	if req.HistoryAfterMs != nil && *req.HistoryAfterMs == 0 {
 		gathering.Go(func() { s.gatherHistory(ctx, genesis) })
 	}
+	prefix := access.CallerOf(ctx).Tables
+	var worst []*tampv1.Table
+	if prefix != "" {
+		gathering.Go(func() { worst = s.worstWithin(ctx, prefix) })
+	}
 	members := s.askMembers(ctx, genesis, &tampv1.StatusRequest{Detail: true, Table: req.Table})
+	for _, member := range members {
+		overview.Confine(member.Status, prefix)
+	}
 	cluster, err := overview.Join(genesis, members, req.Table)
 	if err != nil {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, err.Error())
 	}
 	cluster.Id = s.node.ID()
+	gathering.Wait()
 	if req.HistoryAfterMs != nil {
-		gathering.Wait()
 		cluster.History = s.watch.history.After(genesis, *req.HistoryAfterMs)
+	}
+	if prefix != "" {
+		cluster.Tables, cluster.WorstTables = prefix, worst
+		if cluster.History != nil {
+			overview.ConfineHistory(cluster.History, genesis)
+		}
 	}
 	return cluster, nil
 }

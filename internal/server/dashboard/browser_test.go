@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,7 +122,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.await("#table .notice .badge", "paused")
 	b.await("#table", "41 cells", markup("partition"))
 	got := b.eval(`return [...document.querySelector(".runs").children].map((run) => run.classList[1])`)
-	if want := "full,free,waiting,waiting,waiting,waiting"; got != want {
+	if want := "full,waiting,waiting,waiting,free,free"; got != want {
 		t.Errorf("the deepest cell is drawn as %s, want %s", got, want)
 	}
 	b.screenshot("table")
@@ -193,4 +194,23 @@ func TestAReaderLogsInUntilRevoked(t *testing.T) {
 	b.await("#failing", "None.")
 	check(t, root.RevokeCredential(t.Context(), "on-call"))
 	b.await("#summary", "No data")
+
+	// A team's reader finds only the team's tables.
+	for _, name := range []string{"ours/events", "theirs/events"} {
+		_, err := root.CreateTable(t.Context(), &tampv1.TableSpec{Name: name, Format: "f"})
+		check(t, err)
+	}
+	password = client.NewSecret()
+	check(t, root.CreateLimitedCredential(t.Context(), "team", tampv1.Role_ROLE_READER, "ours/", password))
+	b = newBrowser(t)
+	b.open("https://anyone:" + password + "@" + n.Address)
+	b.await("#summary", "only tables ours/*")
+	b.await("#failing", "None.")
+	b.act("#search", "value", object{"text": "events"})
+	b.await("#found a", "ours/events")
+	if page := b.eval(`return document.body.textContent`); strings.Contains(page, "theirs") {
+		t.Errorf("the team sees %q", page)
+	}
+	b.eval(`location.hash = "table=theirs/events"`)
+	b.await("#table .notice", "is limited to tables")
 }

@@ -229,7 +229,7 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 	var blocked *tampv1.Worker
 	for _, w := range c.workers {
 		switch {
-		case !slices.Contains(w.Formats, format):
+		case !slices.Contains(w.Formats, format) || !strings.HasPrefix(table.GetSpec().GetName(), w.Tables):
 		case w.Blocked:
 			blocked = w
 		default:
@@ -243,7 +243,7 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 			format, blocked.Build)
 	case slots == 0:
 		f.Kind = tampv1.FindingKind_FINDING_KIND_NO_WORKER
-		f.Text = fmt.Sprintf("A job is ready, but no worker is asking for the format %q. Start one.", format)
+		f.Text = fmt.Sprintf("A job is ready, but no worker is asking for the format %q in this table. Start one.", format)
 	default:
 		f.Text = fmt.Sprintf("A job is ready, and waits its turn. Slots for the format %q: %d, of which %d are idle. If this lasts, add workers.",
 			format, slots, idle)

@@ -90,7 +90,9 @@ type Credential struct {
 	Digest  []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Revoked bool   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// An override may have lost its revocation, so it opens nothing until it is created again. Never set with revoked.
-	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// If set, it opens only the tables whose names start with this.
+	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,12 +162,21 @@ func (x *Credential) GetSuspended() bool {
 	return false
 }
 
+func (x *Credential) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
+}
+
 // The caller makes the secret: "tamp_" and 32 random bytes in hex.
 type CreateCredentialRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=tamp.v1.Role" json:"role,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role   Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=tamp.v1.Role" json:"role,omitempty"`
+	Digest []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If set, it opens only the tables whose names start with this.
+	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +230,13 @@ func (x *CreateCredentialRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *CreateCredentialRequest) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
 }
 
 type RevokeCredentialRequest struct {
@@ -378,18 +396,20 @@ var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\x93\x01\n" +
+	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\xab\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tamp.v1.RoleR\x04role\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"h\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12\x16\n" +
+	"\x06tables\x18x \x01(\tR\x06tables\"\x80\x01\n" +
 	"\x17CreateCredentialRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tamp.v1.RoleR\x04role\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"-\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06tables\x18x \x01(\tR\x06tables\"-\n" +
 	"\x17RevokeCredentialRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +

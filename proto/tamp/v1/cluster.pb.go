@@ -1557,6 +1557,8 @@ type Worker struct {
 	// As it declares, or else the most polls that it has had waiting.
 	Slots     uint32 `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
 	IdleSlots uint32 `protobuf:"varint,5,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
+	// It takes only jobs of tables whose names start with this.
+	Tables string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	// The member that it talks to.
 	Door     string `protobuf:"bytes,6,opt,name=door,proto3" json:"door,omitempty"`
 	SilentMs uint64 `protobuf:"varint,7,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
@@ -1631,6 +1633,13 @@ func (x *Worker) GetIdleSlots() uint32 {
 		return x.IdleSlots
 	}
 	return 0
+}
+
+func (x *Worker) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
 }
 
 func (x *Worker) GetDoor() string {
@@ -1794,6 +1803,8 @@ type ClusterStatus struct {
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Set if asked for.
 	History *History `protobuf:"bytes,120,opt,name=history,proto3" json:"history,omitempty"`
+	// The prefix that the caller's credential is limited to. Tables and workers are then only those within it, but totals are of all.
+	Tables string `protobuf:"bytes,121,opt,name=tables,proto3" json:"tables,omitempty"`
 	// Set if a table was named.
 	Diagnosis     *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1919,6 +1930,13 @@ func (x *ClusterStatus) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
@@ -2155,14 +2173,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\tHistogram\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x01R\x03sum\"\xe0\x01\n" +
+	"\x03sum\x18\x03 \x01(\x01R\x03sum\"\xf8\x01\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
 	"\aformats\x18\x03 \x03(\tR\aformats\x12\x14\n" +
 	"\x05slots\x18\x04 \x01(\rR\x05slots\x12\x1d\n" +
 	"\n" +
-	"idle_slots\x18\x05 \x01(\rR\tidleSlots\x12\x12\n" +
+	"idle_slots\x18\x05 \x01(\rR\tidleSlots\x12\x16\n" +
+	"\x06tables\x18x \x01(\tR\x06tables\x12\x12\n" +
 	"\x04door\x18\x06 \x01(\tR\x04door\x12\x1b\n" +
 	"\tsilent_ms\x18\a \x01(\x04R\bsilentMs\x12\x12\n" +
 	"\x04jobs\x18\b \x01(\x04R\x04jobs\x12\x18\n" +
@@ -2172,7 +2191,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x9e\x04\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xb6\x04\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2188,7 +2207,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\tidleSlots\x121\n" +
 	"\fworst_tables\x18\v \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x12\x1a\n" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
-	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x120\n" +
+	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x16\n" +
+	"\x06tables\x18y \x01(\tR\x06tables\x120\n" +
 	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\x9c\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -680,7 +680,9 @@ type PollRequest struct {
 	// How many slots the worker has in all. Only status uses it.
 	Slots uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The worker starts a new output at each of a job's cut_keys, in every format that it names.
-	HonoursCuts   bool `protobuf:"varint,6,opt,name=honours_cuts,json=honoursCuts,proto3" json:"honours_cuts,omitempty"`
+	HonoursCuts bool `protobuf:"varint,6,opt,name=honours_cuts,json=honoursCuts,proto3" json:"honours_cuts,omitempty"`
+	// Only jobs of tables whose names start with this. A credential that is limited to some tables sets it by itself.
+	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +757,13 @@ func (x *PollRequest) GetHonoursCuts() bool {
 		return x.HonoursCuts
 	}
 	return false
+}
+
+func (x *PollRequest) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
 }
 
 // Gives up polls whose answers will not be used, and hands back any job granted to them.
@@ -1423,14 +1432,15 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\"\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xa7\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xbf\x01\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\rR\x05slots\x12!\n" +
-	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\"@\n" +
+	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\x12\x16\n" +
+	"\x06tables\x18x \x01(\tR\x06tables\"@\n" +
 	"\x0eDeclineRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05polls\x18\x02 \x03(\x04R\x05polls\"P\n" +

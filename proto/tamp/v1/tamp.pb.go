@@ -1448,7 +1448,9 @@ type ListJobsRequest struct {
 	// Default 1,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only jobs whose running or last attempt is by this build.
-	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	// Only tables whose names start with this.
+	Prefix        string `protobuf:"bytes,120,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1509,13 @@ func (x *ListJobsRequest) GetLimit() uint32 {
 func (x *ListJobsRequest) GetBuild() string {
 	if x != nil {
 		return x.Build
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
 	}
 	return ""
 }
@@ -2295,12 +2304,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06search\x18x \x01(\tR\x06search\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"m\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"\x85\x01\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\afailing\x18\x02 \x01(\bR\afailing\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\xf2\x01\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
+	"\x06prefix\x18x \x01(\tR\x06prefix\"\xf2\x01\n" +
 	"\tJobStatus\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1e\n" +
 	"\x03job\x18\x02 \x01(\v2\f.tamp.v1.JobR\x03job\x12'\n" +

@@ -3,11 +3,12 @@ import { bytes, clock, count, plural, rate, seconds, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
 
-export function summary({ id, genesis, members, ready, warnings }) {
+export function summary({ id, genesis, members, ready, warnings, tables }) {
   const up = members.filter((member) => member.status).length;
   const health = !ready ? badge("bad", "Not serving") : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
   const self = genesis.members.find((member) => member.id === id);
-  return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name))];
+  return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name)),
+    tables !== "" && badge("accent", ["only tables ", name(`${tables}*`)], "Your credential is limited to these. Plots and totals are of the whole cluster.")];
 }
 
 // For when this node is silent. A link keeps the view.
@@ -67,7 +68,7 @@ export function workers({ workers, worker_count, slots, idle_slots }) {
     grid(shown, [
       ["Name", (w) => name(w.name)],
       ["Build", (w) => [w.blocked && badge("bad", "blocked"), dim(name(w.build))]],
-      ["Formats", (w) => name(w.formats.join(", "))],
+      ["Formats", (w) => [name(w.formats.join(", ")), w.tables !== "" && dim(" in ", name(`${w.tables}*`))]],
       ["Door", (w) => name(w.door)],
       ["Busy", (w) => `${busy(w)} / ${w.slots}`, "number"],
       ["Jobs", (w) => count(w.jobs), "number"],

@@ -1,0 +1,41 @@
+package overview
+
+import (
+	"slices"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const withheld = "the cause is shown only to a credential that covers all tables"
+
+// Confine takes out of a member's status whatever could name a table, a worker or a format outside a prefix.
+// The members' health and the cluster's totals stay. Apply it before Join, so that no warning is made from the rest.
+func Confine(node *tampv1.NodeStatus, prefix string) {
+	if node == nil || prefix == "" {
+		return
+	}
+	node.History = nil
+	for _, shard := range node.Shards {
+		shard.ReadyFormats = nil
+		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure, &shard.StoreTrouble} {
+			if *text != "" {
+				*text = withheld
+			}
+		}
+	}
+	if d := node.Detail; d != nil {
+		d.WorstTables = slices.DeleteFunc(d.WorstTables, func(t *tampv1.Table) bool { return !strings.HasPrefix(t.GetSpec().GetName(), prefix) })
+		d.Workers = slices.DeleteFunc(d.Workers, func(w *tampv1.Worker) bool {
+			return !strings.HasPrefix(w.Tables, prefix) && !strings.HasPrefix(prefix, w.Tables)
+		})
+	}
+}
+
+// ConfineHistory keeps only the events that are about members.
+func ConfineHistory(history *tampv1.History, genesis *tampv1.Genesis) {
+	history.Events = slices.DeleteFunc(history.Events, func(e *tampv1.Event) bool {
+		aboutMember := slices.ContainsFunc(genesis.Members, func(m *tampv1.Member) bool { return strings.HasPrefix(e.Text, m.Name+" is ") })
+		return e.Kind != tampv1.EventKind_EVENT_KIND_CHANGE && !aboutMember
+	})
+}
