@@ -130,7 +130,7 @@ func (c *Checker) Finish() *Report {
 	}
 	for _, l := range c.leaseOrder {
 		if l.replacement {
-			c.becomeAttempt(l)
+			l.becomeAttempt()
 			c.resolve(l)
 		}
 	}

@@ -159,7 +159,7 @@ func (t *table) mayHaveExpired(r *result, at time.Duration) bool {
 	})
 }
 
-// addReplacement notes an ingest that asks to take a quarantined run's place.
+// addReplacement notes an ingest that asks to take a quarantined file's place.
 func (c *Checker) addReplacement(at stamp, l *lease, path string) {
 	l.replacement, l.replaces = true, c.object(path)
 	if first := l.replaces.replacement; first == nil || at.sent < first.sent {
@@ -167,22 +167,13 @@ func (c *Checker) addReplacement(at stamp, l *lease, path string) {
 	}
 }
 
-// becomeAttempt has a replacement judged as the one attempt at a job of its own. Its input is the file that it names,
-// or that file's run if it brings the rows of them all.
-func (c *Checker) becomeAttempt(l *lease) {
+// becomeAttempt has a replacement judged as the one attempt at a job of its own. Its input is the file that it names.
+func (l *lease) becomeAttempt() {
 	old := l.replaces.file
 	if old == nil || l.kind != ingest {
 		return
 	}
-	inputs := &run{files: []*file{old}}
-	for _, whole := range c.runs {
-		if slices.Contains(whole.files, old) && slices.ContainsFunc(l.uses, func(u use) bool {
-			return u.result != nil && totalOf(u.result.files).digest == totalOf(whole.files).digest
-		}) {
-			inputs = whole
-		}
-	}
 	l.kind, l.job = attempt, 1<<63|l.token.counter
-	l.take(shownRun{inputs, old.cellOrDeclared(), old.highest})
+	l.take(shownRun{&run{files: []*file{old}}, old.cellOrDeclared(), old.highest})
 	l.name.altered = min(l.name.altered, l.granted.sent)
 }

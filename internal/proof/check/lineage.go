@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 )
@@ -30,6 +31,8 @@ type cell struct {
 	folded   int
 	recount  bool
 	rows     contents
+	// dividedFrom is for mayBeDivided, and 0 until that has been asked.
+	dividedFrom time.Duration
 }
 
 // An arrival is an ingested run.

@@ -44,7 +44,7 @@ func (c *Checker) readySince(l *lease) moment {
 	// A plain job with no other cause can have waited only for what is older than it or inside it.
 	upTo := l.inputRuns[len(l.inputRuns)-1].position
 	for _, other := range c.otherCauses(l, cell) {
-		if other.at > ready.at || l.isPart() {
+		if other.at > ready.at || l.isPart() || l.table.mayBeDivided(cell, granted) {
 			ready.notBefore(other.cause, other.at)
 			upTo = ^uint64(0)
 		}
@@ -79,6 +79,10 @@ func (c *Checker) otherCauses(l *lease, in *cell) []moment {
 		}
 		causes = append(causes, in.lastIngest(began))
 	}
+	// A set of runs merges once it is complete, even if its newest are divided from the rest.
+	if t.mayBeDivided(in, granted) {
+		causes = append(causes, in.lastIngest(granted))
+	}
 	// A table with too many runs merges them without waiting for quiet, in every cell.
 	if limit := t.spec.GetPolicy().GetMaxBacklogRuns(); limit != 0 && limit < t.ingestedRuns() {
 		for _, cell := range t.cellOrder {
@@ -86,6 +90,26 @@ func (c *Checker) otherCauses(l *lease, in *cell) []moment {
 		}
 	}
 	return causes
+}
+
+// mayBeDivided reports whether a cell may by some time have had a run that no merge crosses: one that was full or
+// quarantined, or that an operator had a hand in.
+func (t *table) mayBeDivided(in *cell, by time.Duration) bool {
+	if in.dividedFrom == 0 {
+		in.dividedFrom = t.name.altered
+		var bytes uint64
+		for _, a := range in.ingested {
+			if bytes += totalOf(a.files).bytes; bytes >= cmp.Or(t.spec.GetPolicy().GetFullRunBytes(), defaultFullRunBytes) {
+				in.dividedFrom = min(in.dividedFrom, a.lease.result.first.sent)
+			}
+		}
+		for _, l := range t.attempts[in.key] {
+			if !l.certain && (l.attempt > 1 || slices.ContainsFunc(l.uses, func(u use) bool { return u.failed })) {
+				in.dividedFrom = min(in.dividedFrom, l.granted.sent)
+			}
+		}
+	}
+	return in.dividedFrom < by
 }
 
 func (t *table) ingestedRuns() (runs uint64) {

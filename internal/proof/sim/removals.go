@@ -55,7 +55,7 @@ func (w *world) peekRuns(spec *tampv1.TableSpec) (runs []*tampv1.Run) {
 	return runs
 }
 
-// startMender replaces quarantined runs by sound copies. It also tries runs that are not quarantined.
+// startMender replaces quarantined files by sound copies. It also tries files that are not quarantined.
 func startMender(c *client) {
 	var rest func()
 	rest = func() {
@@ -70,20 +70,20 @@ func startMender(c *client) {
 
 func (c *client) mend(spec *tampv1.TableSpec, done func()) {
 	c.read(&check.Read{Request: &check.Read_List{List: &tampv1.ListFilesRequest{Table: spec.GetName()}}}, func(r *check.Read) {
-		i := slices.IndexFunc(r.GetRuns(), func(run *tampv1.Run) bool {
-			return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { o := c.store.objects[f.GetPath()]; return o != nil && o.damaged })
-		})
-		if i < 0 {
+		var damaged []string
+		for _, run := range r.GetRuns() {
+			for _, f := range run.GetFiles() {
+				if o := c.store.objects[f.GetPath()]; o != nil && o.damaged {
+					damaged = append(damaged, f.GetPath())
+				}
+			}
+		}
+		if len(damaged) == 0 {
 			done()
 			return
 		}
-		var rows []*check.Row
-		files := r.GetRuns()[i].GetFiles()
-		for _, f := range files {
-			if o := c.store.objects[f.GetPath()]; o != nil {
-				rows = append(rows, o.rows...)
-			}
-		}
+		path := pick(c.world, damaged...)
+		rows := c.store.objects[path].rows
 		c.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: spec.GetName()}}}, func(a *tampv1.Answer) {
 			if a.GetLease() == nil {
 				done()
@@ -95,7 +95,7 @@ func (c *client) mend(spec *tampv1.TableSpec, done func()) {
 				return
 			}
 			u := h.newUpload()
-			request := &tampv1.CommitRequest{Runs: []*tampv1.Run{u.run(rows)}, Replaces: files[0].GetPath()}
+			request := &tampv1.CommitRequest{Runs: []*tampv1.Run{u.run(rows)}, Replaces: path}
 			u.put(func() {
 				h.commit(request, func(kind tampv1.VerdictKind) {
 					if isCommitted(kind) {
