@@ -79,6 +79,7 @@ type Client struct {
 	firstStore atomic.Pointer[tampv1.Store]
 	session    *session
 	renewer    *renewer
+	router     *router
 	blocks     *blocks
 	spareCalls sync.Pool
 	waits      sharedContexts
@@ -111,7 +112,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, membership: membership{surveying: make(chan struct{}, 1)}}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
-	c.session = newSession(c)
+	c.session, c.router = newSession(c), newRouter(c)
 	c.renewer, c.blocks, c.started = &renewer{client: c}, &blocks{client: c}, time.Now()
 	for _, address := range config.order() {
 		n, err := config.dial(address)
@@ -127,6 +128,9 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() error {
 	c.stop(ErrClosed)
 	c.session.close()
+	for _, s := range c.router.shortcuts {
+		s.close()
+	}
 	c.background.Wait()
 	c.blocks.close()
 	c.waits.close()
@@ -134,6 +138,16 @@ func (c *Client) Close() error {
 		_ = n.conn.Close() // It fails only when closed twice.
 	}
 	return nil
+}
+
+// keepTime does the client's regular work, from its first call until it is closed.
+func (c *Client) keepTime() {
+	for sleep(c.ctx, tick) {
+		now := c.now()
+		c.renewer.renew(now)
+		c.router.update(now)
+	}
+	c.renewer.close()
 }
 
 // now is the time since the client was made. It is cheaper to read than the wall clock.

@@ -29,9 +29,10 @@ type FlushPart struct {
 func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
 	type slot struct {
 		call
-		answer *tampv1.Answer
+		session *session
+		answer  *tampv1.Answer
 	}
-	slots, asked := make([]slot, len(parts)), make([]*call, 0, len(parts))
+	slots, asked := make([]slot, len(parts)), map[*session][]*call{}
 	var waiting atomic.Int64
 	done := make(chan struct{})
 	arrived := func() {
@@ -57,19 +58,22 @@ func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
 			s.answer = answer
 			arrived()
 		}
-		asked = append(asked, &s.call)
+		s.session = p.Ingest.session()
+		asked[s.session] = append(asked[s.session], &s.call)
+		waiting.Add(1)
 	}
 	if len(asked) == 0 {
 		return flushError(parts)
 	}
-	waiting.Store(int64(len(asked)))
-	c.session.ask(asked...)
+	for session, calls := range asked {
+		session.ask(calls...)
+	}
 	select {
 	case <-done:
 	case <-c.waits.done(ctx):
 		for i := range parts {
-			if parts[i].Err == nil && c.session.cancel(&slots[i].call, ignore) {
-				parts[i].Err = c.session.cancelledError(&slots[i].call, ctx.Err())
+			if s := &slots[i]; parts[i].Err == nil && s.session.cancel(&s.call, ignore) {
+				parts[i].Err = s.session.cancelledError(&s.call, ctx.Err())
 				arrived()
 			}
 		}

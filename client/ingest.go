@@ -51,12 +51,14 @@ func (in *Ingest) commit(ctx context.Context, request *tampv1.CommitRequest) (ve
 	}
 	b := in.client.newBlockingCall()
 	b.encodeCommit(request)
-	answer, err := in.client.awaitPatiently(ctx, b)
+	answer, err := in.session().awaitPatiently(ctx, b)
 	if err != nil {
 		return 0, err
 	}
 	return in.settle(answer)
 }
+
+func (in *Ingest) session() *session { return in.client.router.sessionOf(in.GetToken().GetShard()) }
 
 // settle acts on the answer to a commit.
 func (in *Ingest) settle(answer *tampv1.Answer) (version uint64, err error) {

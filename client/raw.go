@@ -24,7 +24,7 @@ func (c *Client) Send(answered func(*tampv1.Call, *tampv1.Answer), calls ...*tam
 func (c *Client) Do(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
 	b := c.newBlockingCall()
 	b.encode(request)
-	return c.await(ctx, b)
+	return c.session.await(ctx, b)
 }
 
 // Poll waits for a job. It returns nil if the request's wait ends first. The caller renews the lease.
@@ -58,12 +58,12 @@ func (c *Client) Release(ctx context.Context, request *tampv1.ReleaseRequest) (*
 func (c *Client) insist(ctx context.Context, request *tampv1.Call) (*tampv1.Answer, error) {
 	b := c.newBlockingCall()
 	b.encode(request)
-	return c.awaitPatiently(ctx, b)
+	return c.session.awaitPatiently(ctx, b)
 }
 
-func (c *Client) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
+func (s *session) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
 	b.patient = true
-	answer, err := c.await(ctx, b)
+	answer, err := s.await(ctx, b)
 	if err != nil {
 		return nil, err
 	}
@@ -71,17 +71,17 @@ func (c *Client) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.A
 }
 
 // await asks a call and waits for its answer. It takes the call over.
-func (c *Client) await(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
+func (s *session) await(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, unknownError(ctx.Err(), nil)
 	}
-	c.session.ask(&b.call)
+	s.ask(&b.call)
 	var answer *tampv1.Answer
 	select {
 	case answer = <-b.answers:
-	case <-c.waits.done(ctx):
-		if c.session.cancel(&b.call, ignore) {
-			return nil, c.session.cancelledError(&b.call, ctx.Err())
+	case <-s.client.waits.done(ctx):
+		if s.cancel(&b.call, ignore) {
+			return nil, s.cancelledError(&b.call, ctx.Err())
 		}
 		answer = <-b.answers
 	}
@@ -92,7 +92,7 @@ func (c *Client) await(ctx context.Context, b *blockingCall) (*tampv1.Answer, er
 		return nil, err
 	}
 	if answer.GetRefusal() == nil {
-		c.recycle(b)
+		s.client.recycle(b)
 	}
 	return answer, nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -16,7 +15,7 @@ type renewer struct {
 	client *Client
 	newest atomic.Pointer[Lease]
 	closed atomic.Bool
-	leases []*Lease // Only run uses these.
+	leases []*Lease // Only the goroutine that calls renew and close uses these.
 }
 
 func (r *renewer) add(l *Lease) {
@@ -31,13 +30,15 @@ func (r *renewer) add(l *Lease) {
 	}
 }
 
-func (r *renewer) run(ctx context.Context) {
-	for sleep(ctx, tick) {
-		r.collect()
-		if due := r.due(r.client.now()); len(due) > 0 {
-			r.client.session.ask(due...)
-		}
+// renew is called once a tick.
+func (r *renewer) renew(now time.Duration) {
+	r.collect()
+	if due := r.due(now); len(due) > 0 {
+		r.client.session.ask(due...)
 	}
+}
+
+func (r *renewer) close() {
 	r.closed.Store(true)
 	r.collect()
 	for _, l := range r.leases {

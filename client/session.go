@@ -41,8 +41,9 @@ type sending struct {
 // Invariant: a poll has at most one copy in sent, and a copy leaves sent either with its answer or with a
 // decline queued. So every job granted to this client is either handed to one caller or handed back.
 type session struct {
-	client *Client
-	wake   chan struct{} // Tells the sender that there is work.
+	client   *Client
+	wake     chan struct{} // Tells the sender that there is work.
+	shortcut *shortcut     // Nil in the client's main session.
 
 	mu      sync.Mutex
 	started bool
@@ -80,7 +81,9 @@ func (s *session) ask(calls ...*call) {
 	if !s.started {
 		s.started = true
 		s.client.background.Go(s.run)
-		s.client.background.Go(func() { s.client.renewer.run(s.client.ctx) })
+		if s.shortcut == nil {
+			s.client.background.Go(s.client.keepTime)
+		}
 	}
 	s.push(calls...)
 	s.mu.Unlock()

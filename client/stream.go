@@ -56,6 +56,7 @@ type stream struct {
 	served     atomic.Bool   // With an answer, since the last tick.
 	reached    atomic.Bool   // Ever.
 	elsewhere  atomic.Bool   // In the last response.
+	leads      atomic.Uint64 // Likewise.
 }
 
 // A route is what one stream teaches the next.
@@ -70,12 +71,18 @@ func (s *session) run() {
 	c := s.client
 	r := route{silenceLimit: silenceLimit}
 	for i := 0; ; i++ {
+		if s.shortcut != nil && s.awaitUse() {
+			i = s.shortcut.home
+		}
 		n := c.nodes[i%len(c.nodes)]
 		err := s.visit(n, &r)
 		if c.ctx.Err() != nil {
 			return
 		}
-		if r.failures < len(c.nodes) {
+		if errors.Is(err, errUnwanted) {
+			continue
+		}
+		if r.failures < len(c.nodes) && s.shortcut == nil {
 			c.config.Logger.Info("leaving a node", "address", n.address, "cause", err)
 		}
 		r.failures++
@@ -116,7 +123,9 @@ func (s *session) visit(n *node, r *route) error {
 	st.watch(ctx, r)
 	pumps.Wait()
 	err = context.Cause(ctx)
-	c.blocks.hear(nil)
+	if s.shortcut == nil {
+		c.blocks.hear(nil)
+	}
 	s.detach(st, n.trouble(err))
 	return err
 }
@@ -270,10 +279,11 @@ func (st *stream) receive(rpc sessionRPC) error {
 			return err
 		}
 		st.heard.Store(true)
+		st.leads.Store(response.GetLeads())
 		if len(response.GetAnswers()) > 0 {
 			st.served.Store(true)
 		}
-		if epochs := response.GetEpochs(); len(epochs) > 0 {
+		if epochs := response.GetEpochs(); len(epochs) > 0 && s.shortcut == nil {
 			s.client.blocks.hear(epochs)
 		}
 		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])

@@ -32,6 +32,7 @@ type Service struct {
 	node         *node.Node
 	store        roster.Connection
 	certificate  Certificate
+	leads        leadsHint
 	longListings listingShares
 	pieces       pieceMemo
 	backups      backupCache

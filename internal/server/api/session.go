@@ -263,7 +263,7 @@ func (se *session) send(batch *queue) error {
 	refused, outcomes := batch.refused, batch.outcomes
 	for {
 		r := responses.Get().(*response)
-		nRefused, nOutcomes, err := r.fill(&tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs}, refused, outcomes)
+		nRefused, nOutcomes, err := r.fill(&tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: se.service.leads.mask(se.service.node, se.shards)}, refused, outcomes)
 		if err == nil {
 			err = se.stream.SendMsg(codec.Encoded(r.encoded))
 		}

@@ -135,10 +135,12 @@ type SessionResponse struct {
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// This node cannot reach a leader, and another may. Try another.
 	Elsewhere bool `protobuf:"varint,2,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
-	// One number for each shard, sent to a session that begins ingests whenever any of them changes. What a client has
+	// One number for each shard, sent at first and whenever any of them changes. What a client has
 	// learnt of a shard's tables is good for use with blocks while that shard's number stays the same. 0 means that
 	// this node cannot tell just now.
-	Epochs        []uint64 `protobuf:"fixed64,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []uint64 `protobuf:"fixed64,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// Bit k is set if this node lately led shard k. It is a hint: a call for that shard saves two hops by coming here.
+	Leads         uint64 `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *SessionResponse) GetEpochs() []uint64 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *SessionResponse) GetLeads() uint64 {
+	if x != nil {
+		return x.Leads
+	}
+	return 0
 }
 
 type Call struct {
@@ -2190,11 +2199,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
-	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"r\n" +
+	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
 	"\x0fSessionResponse\x12)\n" +
 	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
-	"\x06epochs\x18\x03 \x03(\x06R\x06epochs\"\xbf\x03\n" +
+	"\x06epochs\x18\x03 \x03(\x06R\x06epochs\x12\x14\n" +
+	"\x05leads\x18\x04 \x01(\x04R\x05leads\"\xbf\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12@\n" +
 	"\fbegin_ingest\x18\x02 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +

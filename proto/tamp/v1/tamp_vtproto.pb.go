@@ -100,6 +100,11 @@ func (m *SessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leads))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2083,6 +2088,9 @@ func (m *SessionResponse) SizeVT() (n int) {
 	if len(m.Epochs) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Epochs)*8)) + len(m.Epochs)*8
 	}
+	if m.Leads != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leads))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3072,6 +3080,25 @@ func (m *SessionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leads", wireType)
+			}
+			m.Leads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

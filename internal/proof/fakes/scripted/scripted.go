@@ -37,6 +37,8 @@ type Node struct {
 	Address string
 	// Silent makes the node say nothing, with its connections open. Elsewhere makes it say that.
 	Silent, Elsewhere atomic.Bool
+	// Leads is the mask of the shards that it says it leads.
+	Leads atomic.Uint64
 	// Sessions counts the streams that it has been asked to open.
 	Sessions atomic.Int64
 	// Reject, if set, ends each session.
@@ -212,6 +214,7 @@ func (n *Node) Session(stream grpc.BidiStreamingServer[tampv1.SessionRequest, ta
 	send := func(response *tampv1.SessionResponse) {
 		if !n.Silent.Load() {
 			response.Elsewhere, response.Epochs = n.Elsewhere.Load(), []uint64{n.cluster.Epoch.Load()}
+			response.Leads = n.Leads.Load()
 			responses <- response
 		}
 	}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxShards = 64
+	// A client takes shortcuts once it has this many calls in flight for each node. With fewer, the smaller frames
+	// would cost the nodes more than forwarding does.
+	shortcutCalls = 48
+	// It keeps them for this long after it was last that busy.
+	shortcutLinger = 3 * time.Second
+)
+
+var errUnwanted = errors.New("the shortcut is not needed")
+
+// The router sends a busy client's ingests straight to the nodes that lead their shards, which saves each two hops.
+//
+// A shortcut is a further session, whose home is one of the client's nodes. It is given a shard's commits while it is
+// at home and that node says that it leads the shard. This is only a hint, since any node forwards any call. A shortcut
+// whose node fails takes its calls elsewhere, as any session does, and goes home again once they are answered.
+type router struct {
+	client    *Client
+	shortcuts []*session // One for each node.
+	routes    [maxShards]atomic.Pointer[session]
+	busyUntil time.Duration
+}
+
+func newRouter(c *Client) *router {
+	r := &router{client: c}
+	for home := range c.config.Addresses {
+		s := newSession(c)
+		s.shortcut = &shortcut{home: home}
+		r.shortcuts = append(r.shortcuts, s)
+	}
+	return r
+}
+
+// shortcut is what a session has if it is one.
+type shortcut struct {
+	home   int // An index of the client's nodes.
+	wanted atomic.Bool
+}
+
+// sessionOf returns the session for the commits of a shard.
+func (r *router) sessionOf(shard uint32) *session {
+	if s := r.routes[shard%maxShards].Load(); s != nil {
+		return s
+	}
+	return r.client.session
+}
+
+// update is called once a tick.
+func (r *router) update(now time.Duration) {
+	c := r.client
+	door, inFlight := c.session.state()
+	for _, s := range r.shortcuts {
+		_, calls := s.state()
+		inFlight += calls
+	}
+	if inFlight >= shortcutCalls*len(c.nodes) {
+		r.busyUntil = now + shortcutLinger
+	}
+	var routes [maxShards]*session
+	for i, s := range r.shortcuts {
+		wanted := now < r.busyUntil && door != nil && door.node != c.nodes[i]
+		s.shortcut.wanted.Store(wanted)
+		switch st, calls := s.state(); {
+		case st == nil && wanted:
+			s.ask()
+		case st == nil:
+		case wanted && st.node == c.nodes[i]:
+			for shard := range routes {
+				if st.leads.Load()>>shard&1 != 0 && !st.elsewhere.Load() {
+					routes[shard] = s
+				}
+			}
+		case calls == 0:
+			st.end(errUnwanted)
+		}
+	}
+	for shard, s := range routes {
+		if r.routes[shard].Load() != s {
+			r.routes[shard].Store(s)
+		}
+	}
+}
+
+// state returns the session's stream, if it has one, and how many calls wait in it, apart from polls and renewals.
+func (s *session) state() (*stream, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stream, len(s.queue) + s.owed.calls
+}
+
+// awaitUse parks a shortcut that has no calls, until it has some or is wanted. It reports whether it had none.
+func (s *session) awaitUse() (idle bool) {
+	for {
+		if _, calls := s.state(); calls > 0 {
+			return idle
+		}
+		idle = true
+		select {
+		case <-s.wake:
+		case <-s.client.ctx.Done():
+			return true
+		}
+		if s.shortcut.wanted.Load() {
+			return true
+		}
+	}
+}

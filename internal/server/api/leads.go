@@ -1,0 +1,32 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/node"
+)
+
+const leadsHintAge = 50 * time.Millisecond
+
+// leadsHint remembers for a moment which shards the node leads, since every response of every session says so.
+type leadsHint struct{ latest atomic.Pointer[leadsReading] }
+
+type leadsReading struct {
+	mask uint64
+	at   time.Time
+}
+
+func (h *leadsHint) mask(n *node.Node, shards uint32) uint64 {
+	if r := h.latest.Load(); r != nil && time.Since(r.at) < leadsHintAge {
+		return r.mask
+	}
+	r := &leadsReading{at: time.Now()}
+	for shard := range shards {
+		if n.Leads(shard) {
+			r.mask |= 1 << shard
+		}
+	}
+	h.latest.Store(r)
+	return r.mask
+}
