@@ -18,14 +18,11 @@ type Call struct {
 
 // CallOf checks and routes a client's call.
 func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
+	if commit := call.GetCommit(); commit != nil {
+		return commitOf(call.GetId(), commit, shards)
+	}
 	cmd := &wire.Command{}
 	switch req := call.GetRequest().(type) {
-	case *tampv1.Call_Commit:
-		if err := catalog.CheckCommit(req.Commit); err != nil {
-			return Call{}, badRequest(err)
-		}
-		cmd.Op = &wire.Command_Result{Result: catalog.ResultOf(req.Commit)}
-		return Call{call.GetId(), shardOf(cmd, shards), cmd}, nil
 	case *tampv1.Call_Poll:
 		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: req.Poll}}
 	case *tampv1.Call_Renew:
@@ -42,6 +39,19 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 		cmd.Op = &wire.Command_Decline{Decline: req.Decline}
 	}
 	return Route(call.GetId(), cmd, shards)
+}
+
+// commitOf packs a commit, and keeps no part of the request.
+func commitOf(id uint64, commit *tampv1.CommitRequest, shards uint32) (Call, *tampv1.Refusal) {
+	if err := catalog.CheckCommit(commit); err != nil {
+		return Call{}, badRequest(err)
+	}
+	m := new(struct {
+		command wire.Command
+		op      wire.Command_Result
+	})
+	m.command.Op, m.op.Result = &m.op, catalog.ResultOf(commit)
+	return Call{id, shardOf(&m.command, shards), &m.command}, nil
 }
 
 // Route checks a command and finds its shard.
@@ -74,6 +84,13 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 // AnswerOf turns an outcome into the client's answer, and takes the outcome over.
 // A job's inputs are in it as bytes, which last until the encoder's next use, so the answer is fit only to be marshalled.
 func AnswerOf(outcome *wire.Outcome, inputs *catalog.InputEncoder) *tampv1.Answer {
+	answer := &tampv1.Answer{}
+	FillAnswer(answer, outcome, inputs)
+	return answer
+}
+
+// FillAnswer is AnswerOf into an answer that is reused.
+func FillAnswer(answer *tampv1.Answer, outcome *wire.Outcome, inputs *catalog.InputEncoder) {
 	lease := outcome.GetLease()
 	if lease != nil && lease.GetBlockTokens() == 0 {
 		lease.TableId = outcome.GetTableId()
@@ -82,5 +99,5 @@ func AnswerOf(outcome *wire.Outcome, inputs *catalog.InputEncoder) *tampv1.Answe
 			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId()))
 		}
 	}
-	return &tampv1.Answer{Id: outcome.GetId(), Lease: lease, Verdict: outcome.GetVerdict(), Refusal: outcome.GetRefusal()}
+	answer.Id, answer.Lease, answer.Verdict, answer.Refusal = outcome.GetId(), lease, outcome.GetVerdict(), outcome.GetRefusal()
 }

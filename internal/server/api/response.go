@@ -18,6 +18,7 @@ const maxResponseBytes = 1 << 20
 type response struct {
 	encoded []byte
 	part    tampv1.SessionResponse
+	answer  tampv1.Answer
 	inputs  catalog.InputEncoder
 }
 
@@ -31,7 +32,8 @@ func (r *response) fill(head *tampv1.SessionResponse, refused []*tampv1.Answer, 
 		if n < len(refused) {
 			r.part.Answers = append(r.part.Answers[:0], refused[n])
 		} else {
-			r.part.Answers = append(r.part.Answers[:0], door.AnswerOf(outcomes[n-len(refused)], &r.inputs))
+			door.FillAnswer(&r.answer, outcomes[n-len(refused)], &r.inputs)
+			r.part.Answers = append(r.part.Answers[:0], &r.answer)
 		}
 		before := len(r.encoded)
 		if r.encoded, err = codec.Append(r.encoded, &r.part); len(r.encoded) > maxResponseBytes && n > 0 {

@@ -39,6 +39,9 @@ type session struct {
 	// Each holds at most one signal: the writer has work; the reader may have room.
 	work, room chan struct{}
 	retries    retrySchedule // Only the writer uses it.
+	// Only the reader uses these.
+	encoded codec.Request
+	checked []checkedCall
 
 	mu sync.Mutex
 	// What each call at the door counts for, by id.
@@ -85,20 +88,20 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 	if err != nil {
 		return err
 	}
-	first, err := stream.Recv()
-	if err != nil {
-		return ignoreEOF(err)
-	}
-	if first.Session == 0 {
-		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
-	}
 	se := &session{
 		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()),
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		open: make(map[uint64]weight),
 	}
+	first, err := se.receive()
+	if err != nil {
+		return ignoreEOF(err)
+	}
+	if first.session == 0 {
+		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
+	}
 	se.mu.Lock() // The door may deliver before OpenSession has returned.
-	se.door, err = s.node.OpenSession(first.Session, se.caller.Owner, se.deliver)
+	se.door, err = s.node.OpenSession(first.session, se.caller.Owner, se.deliver)
 	se.mu.Unlock()
 	if err != nil {
 		return statusOfFault(err)
@@ -117,13 +120,47 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 // ownerOf names the caller's credential.
 func ownerOf(ctx context.Context) uint64 { return access.CallerOf(ctx).Owner }
 
-func (se *session) read(req *tampv1.SessionRequest) (err error) {
-	for err == nil {
-		if len(req.Calls) > maxRequestCalls {
-			return badRequest(fmt.Errorf("a request has %d calls and the limit is %d; send them in several", len(req.Calls), maxRequestCalls))
+// A request is what the reader has made of one from the client. It is good until the next is received.
+type request struct {
+	session uint64
+	calls   []checkedCall
+	refused []*tampv1.Answer
+}
+
+type checkedCall struct {
+	door.Call
+	weight
+}
+
+// receive waits for a request, and checks and routes its calls.
+func (se *session) receive() (req request, err error) {
+	if err := se.stream.RecvMsg(&se.encoded); err != nil {
+		return req, err
+	}
+	clear(se.checked)
+	req.calls = se.checked[:0]
+	req.session, err = se.encoded.Each(func(c *tampv1.Call, bytes int) error {
+		if len(req.calls)+len(req.refused) == maxRequestCalls {
+			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
 		}
-		if err = se.submit(req.Calls); err == nil {
-			req, err = se.stream.Recv()
+		if call, refusal := checkCall(&se.caller, c, se.shards); refusal != nil {
+			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
+		} else {
+			req.calls = append(req.calls, checkedCall{call, weight{bytes: int32(bytes), poll: c.GetPoll() != nil}})
+		}
+		return nil
+	})
+	if err != nil {
+		return req, badRequest(err)
+	}
+	se.checked = req.calls
+	return req, nil
+}
+
+func (se *session) read(req request) (err error) {
+	for err == nil {
+		if err = se.submit(req); err == nil {
+			req, err = se.receive()
 		}
 	}
 	return err
@@ -131,31 +168,18 @@ func (se *session) read(req *tampv1.SessionRequest) (err error) {
 
 // submit hands one request to the door whole, so that a slot's commit and its next poll ride one log
 // entry. It returns when the session has room for another.
-func (se *session) submit(requested []*tampv1.Call) error {
-	calls := make([]door.Call, 0, len(requested))
-	weights := make([]weight, 0, len(requested))
-	var refused []*tampv1.Answer
-	for _, c := range requested {
-		call, refusal := checkCall(&se.caller, c, se.shards)
-		if refusal != nil {
-			refused = append(refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
-			continue
-		}
-		calls = append(calls, call)
-		weights = append(weights, weight{bytes: int32(c.SizeVT()), poll: c.GetPoll() != nil})
-	}
-
+func (se *session) submit(req request) error {
+	admitted, refused := make([]door.Call, 0, len(req.calls)), req.refused
 	se.mu.Lock()
-	admitted := calls[:0]
-	for i, call := range calls {
-		if refusal := se.admit(call.ID, weights[i]); refusal != nil {
+	for _, call := range req.calls {
+		if refusal := se.admit(call.ID, call.weight); refusal != nil {
 			refused = append(refused, &tampv1.Answer{Id: call.ID, Refusal: refusal})
 		} else {
-			admitted = append(admitted, call)
+			admitted = append(admitted, call.Call)
 		}
 	}
 	// A client that leaves a response untaken gets no credit for pinging, so the door stops giving it jobs.
-	deaf := len(requested) == 0 && se.queued.due
+	deaf := len(req.calls)+len(req.refused) == 0 && se.queued.due
 	se.queued.refused = append(se.queued.refused, refused...)
 	full := se.full()
 	se.mu.Unlock()
@@ -261,9 +285,10 @@ func (se *session) write() error {
 // send encodes one response at a time, since grants are far larger than their outcomes.
 func (se *session) send(batch *queue) error {
 	refused, outcomes := batch.refused, batch.outcomes
+	head := &tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: se.service.leads.mask(se.service.node, se.shards)}
 	for {
 		r := responses.Get().(*response)
-		nRefused, nOutcomes, err := r.fill(&tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: se.service.leads.mask(se.service.node, se.shards)}, refused, outcomes)
+		nRefused, nOutcomes, err := r.fill(head, refused, outcomes)
 		if err == nil {
 			err = se.stream.SendMsg(codec.Encoded(r.encoded))
 		}
