@@ -467,6 +467,8 @@ type Outcome struct {
 	Cluster      *ClusterRecord `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	// Only part of the command was carried out, to keep its entry short. Send it again.
+	Unfinished bool `protobuf:"varint,60,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// Without its counters.
 	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
@@ -589,6 +591,13 @@ func (x *Outcome) GetJob() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 func (x *Outcome) GetBackup() *BackupHold {
 	if x != nil {
 		return x.Backup
@@ -649,7 +658,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06finish\x18\x06 \x01(\x03R\x06finish\x12\x12\n" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
-	"needs_cuts\x18\b \x01(\bR\tneedsCuts\"\xf1\x03\n" +
+	"needs_cuts\x18\b \x01(\bR\tneedsCuts\"\x91\x04\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -664,7 +673,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"credential\x122\n" +
 	"\acluster\x18\t \x01(\v2\x18.tamp.wire.ClusterRecordR\acluster\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
-	"\x03job\x18\x1f \x01(\x04R\x03job\x12-\n" +
+	"\x03job\x18\x1f \x01(\x04R\x03job\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18< \x01(\bR\n" +
+	"unfinished\x12-\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtfulB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 

@@ -155,7 +155,8 @@ func (c *Catalog) advanceBackup(h *wire.BackupHold, step *wire.BackupStep) {
 
 func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	b, before := c.backups.Backups, len(c.backups.Holds)
-	if b.Holds = slices.DeleteFunc(b.Holds, ends); len(b.Holds) < before && c.gauges.kept > 0 {
+	b.Holds = slices.DeleteFunc(b.Holds, ends)
+	if len(b.Holds) < before && c.gauges.kept > 0 {
 		b.ReleaseFrom = c.tableID(1)
 	}
 }
@@ -198,7 +199,8 @@ func (c *Catalog) openHolds() {
 	for _, h := range opened {
 		h.LastCounter, h.Open = c.lastCounter, open
 	}
-	if b.opening = 0; len(opened) > 0 && RunningBackup(b.Backups) != nil {
+	b.opening = 0
+	if len(opened) > 0 && RunningBackup(b.Backups) != nil {
 		b.frozen = c.Freeze()
 	}
 }

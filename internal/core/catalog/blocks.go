@@ -279,7 +279,8 @@ func (c *Catalog) checkBlocks() (err error) {
 	total := 0
 	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
 		unspent := len(c.appendUnspent(nil, b))
-		if total += unspent; unspent == 0 || unspent != int(b.unspent) {
+		total += unspent
+		if unspent == 0 || unspent != int(b.unspent) {
 			err = fmt.Errorf("block %d has %d unspent tokens, but counts %d", b.counter, unspent, b.unspent)
 		}
 		return err == nil

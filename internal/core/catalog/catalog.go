@@ -1,13 +1,6 @@
-// Package catalog is a shard's replicated state: tables, leases, jobs, verdicts and garbage.
-//
-// Apply is the only way to change it. The log holds decisions, never policy, and Apply checks each
-// one again, because the state may have moved since it was made. A Catalog belongs to one goroutine;
-// an Image, a Sweep and the result of Freeze may be used on any.
 package catalog
 
 import (
-	"fmt"
-
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
@@ -85,7 +78,7 @@ type Catalog struct {
 	dueGarbage     *btree.BTreeG[timed]
 	blockedGarbage *btree.BTreeG[timed]      // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Map[uint64, *Table] // Tables with held garbage.
-	shelving       btree.Map[uint64, *Table] // Tables with unneeded objects.
+	withUnneeded   btree.Map[uint64, *Table] // Tables with unneeded objects.
 	retaining      btree.Map[uint64, *Table] // Tables with a retention.
 	tidying        btree.Map[uint64, *Table] // Tables with marks.
 	tidyBudget     int                       // What is left of it in the entry being applied.
@@ -101,7 +94,7 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
-	unheard        bool        // Nobody reads the outcomes of the entry being applied.
+	replaying      bool        // Nobody reads the outcomes of the entry being applied.
 	runs, newRuns  []Run       // Scratch.
 	files          []file      // Scratch.
 	buf            []byte      // Scratch.
@@ -152,116 +145,6 @@ func ShardOf(table string, shards uint32) uint32 {
 	return uint32(xxhash.Sum64String(table) % uint64(shards))
 }
 
-// Apply applies an entry and returns an outcome for each command. Commands have passed Check.
-func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
-	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
-	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
-	for i, cmd := range e.GetCommands() {
-		outcomes[i] = c.apply(cmd)
-	}
-	c.endEntry()
-	return outcomes
-}
-
-// Replay is Apply for a replica that answers nobody, and so need not make the commonest outcomes.
-// It returns how many commands it applied. The state is of no use after an error.
-func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
-	c.unheard = true
-	c.beginEntry(e.TimeMs, e.AgeMs)
-	for cmd := range e.Commands {
-		c.apply(cmd)
-		commands++
-	}
-	c.endEntry()
-	c.unheard = false
-	return commands, e.Err()
-}
-
-func (c *Catalog) beginEntry(timeMs, ageMs int64) {
-	c.entries++
-	c.checkpointBefore(timeMs)
-	c.timeMs = max(c.timeMs, timeMs)
-	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
-	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
-	c.followed.forget(c.timeMs)
-	c.forgetSpentTables()
-	c.tidyBudget = tidyRunsPerEntry
-}
-
-func (c *Catalog) endEntry() {
-	c.tidy()
-	if c.backups.opening != 0 {
-		c.openHolds()
-	}
-}
-
-func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
-	switch op := cmd.GetOp().(type) {
-	case *wire.Command_Result:
-		return c.commit(cmd.GetOwner(), op.Result)
-	case *wire.Command_Grant:
-		return c.grant(cmd.GetOwner(), op.Grant)
-	case *wire.Command_Renew:
-		return c.renew(cmd.GetOwner(), op.Renew)
-	case *wire.Command_Release:
-		return c.release(cmd.GetOwner(), op.Release)
-	case *wire.Command_BeginIngest:
-		return c.leaseTable(cmd.GetOwner(), op.BeginIngest.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
-	case *wire.Command_TakeBlock:
-		return c.takeBlock(cmd.GetOwner(), op.TakeBlock)
-	case *wire.Command_Pin:
-		return c.leaseTable(cmd.GetOwner(), op.Pin.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
-	case *wire.Command_Decline:
-		return c.decline(cmd.GetOwner(), op.Decline)
-	case *wire.Command_Expire:
-		return c.expire(op.Expire)
-	case *wire.Command_MergeStep:
-		return c.mergeStep(op.MergeStep)
-	case *wire.Command_Narrow:
-		return c.narrow(op.Narrow)
-	case *wire.Command_Collected:
-		return c.collected(op.Collected)
-	case *wire.Command_Divergence:
-		return c.noteDivergence(op.Divergence)
-	case *wire.Command_Stamp:
-		return c.stampStep(op.Stamp)
-	case *wire.Command_Backup:
-		return c.backupStep(op.Backup)
-	case *wire.Command_RecordLives:
-		return c.recordLives(op.RecordLives)
-	case *wire.Command_Reincarnate:
-		return c.reincarnate(op.Reincarnate)
-	case *wire.Command_CreateCredential:
-		return c.createCredential(op.CreateCredential)
-	case *wire.Command_CopyCredential:
-		return c.copyCredential(op.CopyCredential)
-	case *wire.Command_RevokeCredential:
-		return c.revokeCredential(op.RevokeCredential.GetName())
-	case *wire.Command_CreateTable:
-		return c.createUnlessDropped(op.CreateTable)
-	case *wire.Command_AlterTable:
-		return c.alterTable(op.AlterTable)
-	case *wire.Command_DropTable:
-		return c.dropTable(op.DropTable)
-	case *wire.Command_CancelJob:
-		return c.cancelJob(op.CancelJob)
-	case *wire.Command_Import:
-		return c.importRuns(op.Import)
-	case *wire.Command_ReservePaths:
-		return c.reservePaths(op.ReservePaths)
-	case *wire.Command_ReleaseUnneeded:
-		return c.releaseUnneeded(op.ReleaseUnneeded)
-	case *wire.Command_SubmitJob:
-		return c.submitJob(op.SubmitJob)
-	case *wire.Command_CopyCluster:
-		return c.copyCluster(op.CopyCluster)
-	case *wire.Command_Configure:
-		return c.configure(op.Configure.GetSettings())
-	}
-	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
-	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
-}
-
 // Shard returns the number of the shard whose state this is.
 func (c *Catalog) Shard() uint32 { return c.shard }
 
@@ -273,8 +156,11 @@ func (c *Catalog) AgeMs() int64 { return c.ageMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
 func (c *Catalog) HasDeadline() bool {
+	tokensExpire := c.OpenLeases() > 0 || c.blocks.unspent > 0
+	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
 	// Deleting resumes after a cold start's pause, or once a new checkpoint shows that replicas agree again.
-	return c.AfterColdStart() || len(c.Diverged()) > 0 || c.OpenLeases() > 0 || c.blocks.unspent > 0 || c.spent.Len() > 0 || (c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs())
+	deletingResumes := c.AfterColdStart() || len(c.Diverged()) > 0
+	return tokensExpire || garbageWaits || deletingResumes || c.spent.Len() > 0
 }
 
 // Incarnation returns the current incarnation.
@@ -322,15 +208,6 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
 	s.ExpiredLeases = c.totals.GetExpiredLeases()
 	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()
-}
-
-// Refuse returns the outcome of a command that was not carried out.
-func Refuse(code tampv1.RefusalCode, format string, args ...any) *wire.Outcome {
-	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}}
-}
-
-func noTable(name string) *wire.Outcome {
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
 }
 
 type nobody struct{}

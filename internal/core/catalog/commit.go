@@ -36,7 +36,7 @@ func (c *Catalog) commit(owner uint64, packed string) *wire.Outcome {
 		return fault
 	}
 	c.closeLease(l, committedVerdict(l.table.version, result.GetFingerprint()))
-	if c.unheard {
+	if c.replaying {
 		return nil
 	}
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_COMMITTED, l.table.version, "")

@@ -57,7 +57,8 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.spec = clone(t.spec)
 	t.spec.FormatOptions = ""
 	c.setRetention(t, nil)
-	if c.formats[t.spec.GetFormat()]--; c.formats[t.spec.GetFormat()] == 0 {
+	c.formats[t.spec.GetFormat()]--
+	if c.formats[t.spec.GetFormat()] == 0 {
 		delete(c.formats, t.spec.GetFormat())
 	}
 	c.tableChanged(t)

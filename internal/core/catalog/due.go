@@ -29,7 +29,8 @@ type Removal struct {
 }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	g := &Garbage{image: t.Image(), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
+	// A run that replaced others is never in a slab.
+	g := &Garbage{image: t.imageOfPages(), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
 		g.oldestPin = pin
 	}
@@ -113,14 +114,14 @@ func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
-func (g *Garbage) ripe(r garbageRecord) bool {
+func (g *Garbage) isDue(r garbageRecord) bool {
 	return r.removedMs <= g.dueBeforeMs && r.stamp < g.oldestPin
 }
 
 // Due yields, in order, the removals whose delay has passed and that no pin holds.
 func (g *Garbage) Due(yield func(Removal) bool) {
 	for number, body := range g.image.garbage.records {
-		if r := parseGarbage(body); !g.ripe(r) || !yield(g.removal(number, r)) {
+		if r := parseGarbage(body); !g.isDue(r) || !yield(g.removal(number, r)) {
 			return
 		}
 	}

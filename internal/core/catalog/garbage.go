@@ -113,7 +113,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		if gone {
 			n := countGarbage(string(h.GetRecord()))
 			g.files, g.heldFiles = g.files-n, g.heldFiles-n
-			c.shelve(t, string(h.GetRecord()))
+			c.keepUnneeded(t, string(h.GetRecord()))
 		}
 		return gone
 	})
@@ -123,7 +123,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 			g.heldFiles += countGarbage(body)
 		} else {
 			g.files -= countGarbage(body)
-			c.shelve(t, body)
+			c.keepUnneeded(t, body)
 		}
 	})
 	c.gauges.garbage += int64(g.files - files)

@@ -69,7 +69,8 @@ func (g *garbageLog) records(yield func(uint64, string) bool) {
 			r.s = g.chunks[i]
 		}
 		for r.more() {
-			if number++; !yield(number, r.string()) {
+			number++
+			if !yield(number, r.string()) {
 				return
 			}
 		}
@@ -116,7 +117,8 @@ func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 		}
 	}
 	g.chunks = kept
-	if g.tail = cut(g.tail); g.tail == "" {
+	g.tail = cut(g.tail)
+	if g.tail == "" {
 		g.tail, g.builder = "", nil // An empty part of a string still holds all of it.
 	}
 }

@@ -120,7 +120,8 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			if e.table != t.table {
 				return c.importedElsewhere(f.GetPath(), e.table)
 			}
-			if outcome.Present[i] = e == c.entryOf(t, run); !outcome.Present[i] {
+			outcome.Present[i] = e == c.entryOf(t, run)
+			if !outcome.Present[i] {
 				return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
@@ -194,7 +195,7 @@ func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) 
 	t.unneeded.collected, t.unneeded.last = h.GetReleased(), h.GetReleased()
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {
-			c.shelve(t, string(body))
+			c.keepUnneeded(t, string(body))
 		}
 	}
 }
@@ -204,7 +205,7 @@ func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
 	if files, _ := t.unneeded.measure(); files != t.unneeded.files {
 		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.files)
 	}
-	if _, indexed := c.shelving.Get(t.table); indexed != (t.unneeded.files > 0) {
+	if _, indexed := c.withUnneeded.Get(t.table); indexed != (t.unneeded.files > 0) {
 		return errors.New("the index of tables with unneeded files is wrong about it")
 	}
 	for _, body := range t.unneeded.records {

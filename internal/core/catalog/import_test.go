@@ -36,6 +36,27 @@ func withImported(runs int, run func(int) *tampv1.Run) *Catalog {
 	return c
 }
 
+func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
+	const files = 9000
+	c := newBackedUp()
+	req := &tampv1.ImportRequest{Table: "t", Id: MaxShards}
+	for i := range files {
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprintf("old/%080d", i), Bytes: 1, Rows: 1}}})
+	}
+	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
+	c.do(dropOf(c, &tampv1.Cells{}))
+	c.finishTidying()
+	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, files)}})
+	release := &tampv1.ReleaseUnneededRequest{Id: MaxShards, Through: c.Table("t").unneeded.last}
+	commands := 1
+	for c.do(&wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: release}}).GetUnfinished() {
+		commands++
+	}
+	if info := reloaded(t, c.Catalog).Table("t").Info(); commands < 3 || info.UnneededFiles != 0 || info.GarbageFiles != files {
+		t.Errorf("%d commands left %v", commands, info)
+	}
+}
+
 func TestAnUndoneImportLeavesNothingToDelete(t *testing.T) {
 	c := withImported(150, oldRun)
 	id := c.Table("t").ID()

@@ -29,6 +29,9 @@ func (c *Catalog) endLate(l *lease, reason string) *wire.Outcome {
 
 // closeIngests ends a table's open ingests.
 func (c *Catalog) closeIngests(t *Table) {
+	if c.leases.holders.byTable[t.table] == 0 {
+		return
+	}
 	for _, l := range c.leasesWhere(func(l *lease) bool { return l.table == t && l.kind == wire.LeaseKind_LEASE_KIND_INGEST }) {
 		c.closeLease(l, lateVerdict)
 	}
@@ -70,6 +73,9 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.GetRuns(), from)
+	if req.GetReplace() != nil && req.GetRuns() != "" {
+		t.runs.flushCell(firstCell(req.GetRuns())) // The collector looks for this run in the tree.
+	}
 	return nil
 }
 

@@ -139,7 +139,8 @@ func (c *Catalog) releaseKept() {
 		return
 	}
 	for t := range c.TablesAfter(b.ReleaseFrom - MaxShards) {
-		if b.ReleaseFrom = t.table; budget <= 0 {
+		b.ReleaseFrom = t.table
+		if budget <= 0 {
 			return
 		}
 		released, done := c.releaseOf(t, budget)
@@ -167,7 +168,8 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 		c.discard(t, c.leavingRuns.read(packed, nil), output, from)
 		files += int(k.count())
 	}
-	if done = i == len(t.kept); files > 0 {
+	done = i == len(t.kept)
+	if files > 0 {
 		c.gauges.kept -= int64(files)
 		// Backups mostly end oldest first, so the released records are mostly at the front.
 		if done || len(stay) > 0 {

@@ -92,7 +92,7 @@ func (c *Catalog) openLease(l *lease) *wire.Outcome {
 	l.durationMs = int64(c.settings.GetLeaseMs())
 	l.deadlineMs, l.progressMs = c.timeMs+l.durationMs, c.timeMs
 	c.addLease(l)
-	if c.unheard {
+	if c.replaying {
 		return nil
 	}
 	return c.describeLease(l)

@@ -54,7 +54,8 @@ func (l *ledger) write(w *snapshotWriter) {
 		for _, word := range [...]uint64{hash, e.table, e.fingerprint} {
 			page = binary.LittleEndian.AppendUint64(page, word)
 		}
-		if left--; left == 0 || len(page) == ledgerPageEntries*ledgerEntryBytes {
+		left--
+		if left == 0 || len(page) == ledgerPageEntries*ledgerEntryBytes {
 			w.string(string(page))
 			page = page[:0]
 		}

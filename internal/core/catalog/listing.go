@@ -39,7 +39,8 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func
 		pieces := 0
 		u.packedIn(cells, func(packed string) bool {
 			// A piece keeps its whole page in memory, so the memo's bound would not hold for slivers.
-			if pieces++; memo == nil || e.keep != nil || pieces < firstRemembered || pieces > lastRemembered || len(packed) < minPageBytes {
+			pieces++
+			if memo == nil || e.keep != nil || pieces < firstRemembered || pieces > lastRemembered || len(packed) < minPageBytes {
 				return give(encode(packed))
 			}
 			piece := Piece{u.folder, packed}

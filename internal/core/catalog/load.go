@@ -29,7 +29,8 @@ func Load(from io.Reader) (*Catalog, error) {
 		return nil, fmt.Errorf("%w (format %d, and this release reads %d)", ErrNewerFormat, version, snapshotVersion)
 	}
 	h := &wire.CatalogHeader{}
-	if r.message(h); len(h.GetIncarnations()) == 0 || h.GetShard() >= MaxShards {
+	r.message(h)
+	if len(h.GetIncarnations()) == 0 || h.GetShard() >= MaxShards {
 		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
 	}
 	r.upgradeHeader(h)
@@ -80,7 +81,8 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
-	if t.forgetMs = h.GetForgetMs(); t.forgetMs != 0 {
+	t.forgetMs = h.GetForgetMs()
+	if t.forgetMs != 0 {
 		c.spent.Set(timed{t.forgetMs, t.table})
 	}
 	c.setRetention(t, h.GetRetention())
@@ -218,7 +220,8 @@ func (r *snapshotReader) repeat(n uint64, load func(*snapshotReader) error) {
 
 func (r *snapshotReader) length() int {
 	n, err := binary.ReadUvarint(r.in)
-	if r.fail(cmp.Or(err, atMost("an item's length", n, maxSnapshotItemBytes))); r.err != nil {
+	r.fail(cmp.Or(err, atMost("an item's length", n, maxSnapshotItemBytes)))
+	if r.err != nil {
 		return 0
 	}
 	return int(n)

@@ -26,7 +26,8 @@ func (r *reader) uvarint() (v uint64) {
 	for shift := uint(0); uint(at) < uint(len(s)); shift += 7 {
 		b := s[at]
 		at++
-		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+		v |= uint64(b&0x7f) << (shift & 63)
+		if b < 0x80 {
 			break
 		}
 	}

@@ -72,10 +72,10 @@ type origin struct {
 // runs of a result have no facts yet, and are packed just as format version 1 packed every run.
 type Run struct {
 	Place
-	Bytes  uint64
-	record string
-	onward string // The record and those after it in its page.
-	filing int    // Where the record's incarnation starts.
+	Bytes    uint64
+	record   string
+	pageRest string // The record and those after it in its page.
+	originAt int    // Where the record's incarnation starts.
 }
 
 // PackedBytes returns the size of the run's metadata.
@@ -145,15 +145,15 @@ func (run *Run) cut(s string) string {
 }
 
 // readFromPosition reads what follows a record's cell.
-func (run *Run) readFromPosition(r reader, onward string) {
+func (run *Run) readFromPosition(r reader, pageRest string) {
 	run.Position = r.uvarint()
 	run.Bytes = r.uvarint()
-	run.record, run.onward, run.filing = r.s, onward, r.at
+	run.record, run.pageRest, run.originAt = r.s, pageRest, r.at
 }
 
 // open returns the record's packed facts, and a reader of its files.
 func (run *Run) open() (facts string, files fileReader) {
-	r := reader{run.record, run.filing}
+	r := reader{run.record, run.originAt}
 	maker := maker{r.origin(), r.uvarint()}
 	// No file has an empty name, so a zero here marks facts.
 	if r.more() && r.s[r.at] == 0 {
@@ -196,8 +196,8 @@ func pack(runs []Run) string {
 	for i := range runs {
 		size += len(runs[i].record)
 	}
-	if size <= len(runs[0].onward) {
-		return runs[0].onward[:size]
+	if size <= len(runs[0].pageRest) {
+		return runs[0].pageRest[:size]
 	}
 	var b strings.Builder
 	b.Grow(size)

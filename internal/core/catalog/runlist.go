@@ -129,7 +129,7 @@ func (c *cellScan) add(p *page, key []byte) bool {
 	prefetch(p.data[:min(len(p.data), maxPageBytes)])
 	sawCell := false
 	for rest := p.data; rest != ""; {
-		onward, r := rest, firstRecord(rest)
+		pageRest, r := rest, firstRecord(rest)
 		rest = rest[len(r.s):]
 		if !r.skip(key) {
 			if sawCell || len(c.runs) > 0 {
@@ -143,8 +143,10 @@ func (c *cellScan) add(p *page, key []byte) bool {
 		c.runs = slices.Grow(c.runs, 1)[:n+1]
 		run := &c.runs[n]
 		run.Cell = c.Cell
-		if run.readFromPosition(r, onward); run.Position > c.Last {
-			if c.room--; c.room < 0 {
+		run.readFromPosition(r, pageRest)
+		if run.Position > c.Last {
+			c.room--
+			if c.room < 0 {
 				c.runs = c.runs[:n]
 				return false
 			}

@@ -62,7 +62,7 @@ func (s *slab) around(span Span, margin int, buf []Run) []Run {
 	}
 	scan.runs = s.list.aroundInPages(span, margin, scan.runs)
 	for i := range scan.runs {
-		scan.runs[i].onward = scan.runs[i].record // What follows in the page may not be the cell's next run.
+		scan.runs[i].pageRest = scan.runs[i].record // What follows in the page may not be the cell's next run.
 	}
 	scan.room = margin - (len(scan.runs) - countThrough(scan.runs, span.Last))
 	scan.add(&page{data: s.packed.String()}, key)
@@ -179,7 +179,8 @@ func (p *slabPool) take(hash uint64) (s *slab) {
 	} else {
 		s = &slab{}
 	}
-	if s.older = p.newest; s.older == nil {
+	s.older = p.newest
+	if s.older == nil {
 		p.oldest = s
 	} else {
 		s.older.newer = s

@@ -54,7 +54,8 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
 		at, path := Place{cellOf(input), input.GetPosition()}.Span(), input.GetFiles()[0].GetPath()
-		if c.runs = t.runs.around(at, 0, c.runs); len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
+		c.runs = t.runs.around(at, 0, c.runs)
+		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
 			return Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
 		}
 		positions, size = append(positions, at.First), size+len(c.runs[0].record)

@@ -124,7 +124,8 @@ func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
 		var unknown []string
 		for _, path := range paths {
 			n, ok := ParsePath(root, path)
-			if ok = ok && n.Table == table; !ok || n.Incarnation != incarnation || !issued.has(n.Counter) {
+			ok = ok && n.Table == table
+			if !ok || n.Incarnation != incarnation || !issued.has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
 			}
 		}

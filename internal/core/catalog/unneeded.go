@@ -9,8 +9,11 @@ import (
 // given its path. So it becomes unneeded just when a file of Tamp's own would have been deleted.
 // A release makes it garbage again, and this time the collector deletes it.
 
-// shelve keeps the imported objects of a garbage record that was collected.
-func (c *Catalog) shelve(t *Table, body string) {
+// One command releases about this many bytes of paths.
+const releaseUnneededBytes = 256 << 10
+
+// keepUnneeded keeps the imported objects of a garbage record that was collected.
+func (c *Catalog) keepUnneeded(t *Table, body string) {
 	if t.importedRuns == 0 {
 		return
 	}
@@ -25,7 +28,7 @@ func (c *Catalog) shelve(t *Table, body string) {
 	if t.unneeded.files > before {
 		c.buf = frame(c.buf, 0)
 		t.unneeded.append(c.buf)
-		c.shelving.Set(t.table, t)
+		c.withUnneeded.Set(t.table, t)
 	}
 }
 
@@ -39,7 +42,14 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
 	}
 	c.touch(t)
-	t.unneeded.trim(req.GetThrough(), func(_ uint64, body string) {
+	through, bytes := t.unneeded.collected, 0
+	for number, body := range t.unneeded.records {
+		if number > req.GetThrough() || bytes >= releaseUnneededBytes {
+			break
+		}
+		through, bytes = number, bytes+len(body)
+	}
+	t.unneeded.trim(through, func(_ uint64, body string) {
 		record := parseGarbage(body)
 		b := c.beginGarbage(record.output, record.from)
 		for _, path := range record.files {
@@ -51,15 +61,15 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		c.endGarbage(t, b)
 	})
 	if t.unneeded.files == 0 {
-		c.shelving.Delete(t.table)
+		c.withUnneeded.Delete(t.table)
 	}
-	return &wire.Outcome{Table: t.Info()}
+	return &wire.Outcome{Table: t.Info(), Unfinished: through < req.GetThrough()}
 }
 
 // WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
 func (c *Catalog) WithUnneeded(after uint64) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		c.shelving.Ascend(after+1, func(_ uint64, t *Table) bool { return yield(t) })
+		c.withUnneeded.Ascend(after+1, func(_ uint64, t *Table) bool { return yield(t) })
 	}
 }
 
@@ -72,7 +82,8 @@ func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool)
 			for _, path := range parseGarbage(body).files {
 				paths = append(paths, path)
 			}
-			if size += len(body); size >= partBytes || number == im.unneeded.last {
+			size += len(body)
+			if size >= partBytes || number == im.unneeded.last {
 				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: im.table, Dropped: im.dropped, Paths: paths, Through: number}) {
 					return
 				}

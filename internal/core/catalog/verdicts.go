@@ -115,7 +115,8 @@ func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 	p := m.writable(number)
 	m.set(p, slot, v)
 	p.closedMs = timeMs
-	if p.closed++; p.closed == verdictsPerPage {
+	p.closed++
+	if p.closed == verdictsPerPage {
 		m.full = append(m.full, number)
 		// Pages that fill at one time go by number, as they do when a snapshot is loaded.
 		for i := len(m.full) - 1; i > 0 && m.full[i-1] > number && m.pages[m.full[i-1]].closedMs == timeMs; i-- {

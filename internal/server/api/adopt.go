@@ -147,8 +147,12 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 
 // ReleaseUnneeded implements tampv1.TampServer.
 func (s *Service) ReleaseUnneeded(ctx context.Context, req *tampv1.ReleaseUnneededRequest) (*tampv1.Table, error) {
-	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: req}})
-	return outcome.GetTable(), err
+	for {
+		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: req}})
+		if !outcome.GetUnfinished() {
+			return outcome.GetTable(), err
+		}
+	}
 }
 
 // SubmitJob implements tampv1.TampServer.

@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Apply applies an entry and returns an outcome for each command. Commands have passed Check.
+func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
+	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
+	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
+	for i, cmd := range e.GetCommands() {
+		outcomes[i] = c.apply(cmd)
+	}
+	c.endEntry()
+	return outcomes
+}
+
+// Replay is Apply for a replica that answers nobody, and so need not make the commonest outcomes.
+// It returns how many commands it applied. The state is of no use after an error.
+func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
+	c.replaying = true
+	c.beginEntry(e.TimeMs, e.AgeMs)
+	for cmd := range e.Commands {
+		c.apply(cmd)
+		commands++
+	}
+	c.endEntry()
+	c.replaying = false
+	return commands, e.Err()
+}
+
+func (c *Catalog) beginEntry(timeMs, ageMs int64) {
+	c.entries++
+	c.checkpointBefore(timeMs)
+	c.timeMs = max(c.timeMs, timeMs)
+	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
+	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
+	c.followed.forget(c.timeMs)
+	c.forgetSpentTables()
+	c.tidyBudget = tidyRunsPerEntry
+}
+
+func (c *Catalog) endEntry() {
+	c.tidy()
+	if c.backups.opening != 0 {
+		c.openHolds()
+	}
+}
+
+func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
+	switch op := cmd.GetOp().(type) {
+	case *wire.Command_Result:
+		return c.commit(cmd.GetOwner(), op.Result)
+	case *wire.Command_Grant:
+		return c.grant(cmd.GetOwner(), op.Grant)
+	case *wire.Command_Renew:
+		return c.renew(cmd.GetOwner(), op.Renew)
+	case *wire.Command_Release:
+		return c.release(cmd.GetOwner(), op.Release)
+	case *wire.Command_BeginIngest:
+		return c.leaseTable(cmd.GetOwner(), op.BeginIngest.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+	case *wire.Command_TakeBlock:
+		return c.takeBlock(cmd.GetOwner(), op.TakeBlock)
+	case *wire.Command_Pin:
+		return c.leaseTable(cmd.GetOwner(), op.Pin.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
+	case *wire.Command_Decline:
+		return c.decline(cmd.GetOwner(), op.Decline)
+	case *wire.Command_Expire:
+		return c.expire(op.Expire)
+	case *wire.Command_MergeStep:
+		return c.mergeStep(op.MergeStep)
+	case *wire.Command_Narrow:
+		return c.narrow(op.Narrow)
+	case *wire.Command_Collected:
+		return c.collected(op.Collected)
+	case *wire.Command_Divergence:
+		return c.noteDivergence(op.Divergence)
+	case *wire.Command_Stamp:
+		return c.stampStep(op.Stamp)
+	case *wire.Command_Backup:
+		return c.backupStep(op.Backup)
+	case *wire.Command_RecordLives:
+		return c.recordLives(op.RecordLives)
+	case *wire.Command_Reincarnate:
+		return c.reincarnate(op.Reincarnate)
+	case *wire.Command_CreateCredential:
+		return c.createCredential(op.CreateCredential)
+	case *wire.Command_CopyCredential:
+		return c.copyCredential(op.CopyCredential)
+	case *wire.Command_RevokeCredential:
+		return c.revokeCredential(op.RevokeCredential.GetName())
+	case *wire.Command_CreateTable:
+		return c.createUnlessDropped(op.CreateTable)
+	case *wire.Command_AlterTable:
+		return c.alterTable(op.AlterTable)
+	case *wire.Command_DropTable:
+		return c.dropTable(op.DropTable)
+	case *wire.Command_CancelJob:
+		return c.cancelJob(op.CancelJob)
+	case *wire.Command_Import:
+		return c.importRuns(op.Import)
+	case *wire.Command_ReservePaths:
+		return c.reservePaths(op.ReservePaths)
+	case *wire.Command_ReleaseUnneeded:
+		return c.releaseUnneeded(op.ReleaseUnneeded)
+	case *wire.Command_SubmitJob:
+		return c.submitJob(op.SubmitJob)
+	case *wire.Command_CopyCluster:
+		return c.copyCluster(op.CopyCluster)
+	case *wire.Command_Configure:
+		return c.configure(op.Configure.GetSettings())
+	}
+	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
+	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
+}
+
+// Refuse returns the outcome of a command that was not carried out.
+func Refuse(code tampv1.RefusalCode, format string, args ...any) *wire.Outcome {
+	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}}
+}
+
+func noTable(name string) *wire.Outcome {
+	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+}

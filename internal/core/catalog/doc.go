@@ -1,0 +1,34 @@
+// Package catalog is a shard's replicated state: its tables and their runs, the leases and jobs that change them,
+// the verdicts of closed leases, and the garbage that waits to be deleted.
+//
+// # How it changes
+//
+// Applying a log entry is the only way to change it. The log holds decisions, never policy, and each is judged again
+// when it is applied, because the state may have moved since it was made. A command that fails changes nothing for
+// the others in its entry. No clock, map order or layout in memory may affect the result, so replicas stay equal.
+// No command reads a whole table.
+//
+// A Catalog belongs to one goroutine. An Image, a Sweep and the result of Freeze never change, and may be used on any.
+//
+// # Why it is safe
+//
+//   - A token is issued once, names its own objects, and closes once. So no attempt can overwrite another's file,
+//     and a retry can be told what became of the first try.
+//   - A run is held by at most one job or merge. So results for one table commit in any order.
+//   - Every committed file is in exactly one of these: a live run, a dropped run that is not yet tidied, the runs
+//     kept for backups, or the garbage. An object of a closed token that is in none of them is an orphan.
+//   - Garbage records the time and the last token at its removal. So it outlasts the delete delay and earlier pins.
+//
+// Check verifies the invariants from scratch, and the tests call it after each step.
+//
+// # Where things are
+//
+//   - apply.go begins each entry, and hands out its commands. limits.go and result.go check them beforehand.
+//   - lease.go, blocks.go and verdicts.go are the life of a token.
+//   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
+//   - job.go, merge.go and trouble.go hold runs for workers.
+//   - run.go, file.go and facts.go pack a run. runlist.go, slabs.go and marks.go store a table's runs.
+//   - garbage.go, kept.go, due.go and sweep.go say what may be deleted.
+//   - image.go, listing.go and history.go serve readers.
+//   - snapshot.go and load.go save and load the state, and upgrade.go reads that of the first release.
+package catalog
