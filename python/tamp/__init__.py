@@ -2,7 +2,7 @@
 
 from ._cells import windows_of
 from ._client import Client
-from ._errors import BadDataError, Error, NoVerdictError, RefusedError
+from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError
 from ._follow import Follower
 from ._snapshot import File, Snapshot
@@ -12,6 +12,7 @@ __all__ = [
     "Appended",
     "BadDataError",
     "Client",
+    "ConflictError",
     "Error",
     "File",
     "FlushError",

@@ -1,8 +1,8 @@
 import base64
+import dataclasses
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import replace
-from typing import Self
+from typing import Self, TypeVar
 from urllib.parse import urlencode
 
 import pyarrow as pa
@@ -25,6 +25,8 @@ from ._store import Stores, checksum
 
 # Those of "tamp up".
 _DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
+_Part = TypeVar("_Part", str, int)
 
 
 class Client:
@@ -100,7 +102,7 @@ class Client:
             if not declared.columns and int(current["files"]):
                 with self.snapshot(table) as snapshot:
                     columns = columns_of_files(snapshot.files, snapshot._store)
-                found = replace(declared, columns=columns, marks=options.marks)
+                found = dataclasses.replace(declared, columns=columns, marks=options.marks)
             wider = found.admit(options)
             if wider == declared:
                 return
@@ -131,8 +133,36 @@ class Client:
         partition and window are each one value, or a column with one for each row, such as windows_of makes.
         With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
         """
-        append = Append(table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
-        [outcome] = flush(self._nodes, self._write, [replace(append, rows=as_table(rows))])
+        return self._commit(
+            Append(table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
+        )
+
+    def replace(
+        self,
+        read: Snapshot,
+        rows: pa.Table,
+        *,
+        producer: str = "",
+        sequence: int = 0,
+        partition: "Partitions | None" = None,
+        window: "Windows | None" = None,
+    ) -> Appended:
+        """Is append for rows that take the place of every cell that a snapshot was asked for, in one version.
+
+        If anything was written to those cells since, it changes nothing, and raises ConflictError.
+        With no rows it erases them. partition and window may be left out where all of the cells have the same.
+        """
+        if read._read is None:
+            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of a backup")
+        if partition is None:
+            partition = _shared("partition", {file.partition for file in read.files}, "", len(rows))
+        if window is None:
+            window = _shared("window", {file.window for file in read.files}, 0, len(rows))
+        cell = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
+        return self._commit(dataclasses.replace(cell, _replaces=read._read))
+
+    def _commit(self, append: Append) -> Appended:
+        [outcome] = flush(self._nodes, self._write, [dataclasses.replace(append, rows=as_table(append.rows))])
         if isinstance(outcome, Error):
             raise outcome
         return outcome
@@ -142,7 +172,7 @@ class Client:
 
         It is no transaction: one append that fails holds up no other. A FlushError then has each one's outcome.
         """
-        parts = [replace(append, rows=as_table(append.rows)) for append in appends]
+        parts = [dataclasses.replace(append, rows=as_table(append.rows)) for append in appends]
         numbered = [(part.table, part.producer) for part in parts if part.producer]
         if len(set(numbered)) < len(numbered):
             raise ValueError("a flush commits in any order, so give each producer one append for each table")
@@ -215,11 +245,10 @@ class Client:
             if min_key is not None or max_key is not None:
                 raise ValueError("give key, or else min_key and max_key")
             min_key = max_key = key
-        selection = Selection(table, partition, min_window, max_window, min_key, max_key)
+        selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup)
         pin = None if backup else Lease(self._nodes, table_path(table) + "/pins")
         try:
-            path = selection.path(backup=backup) if backup else selection.path()
-            parts = [line["result"] for line in self._nodes.stream("GET", path)]
+            parts = [line["result"] for line in self._nodes.stream("GET", selection.path())]
             store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
             if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
@@ -234,3 +263,10 @@ class Client:
     ) -> Follower:
         """Returns a follower, which gives a snapshot of each new version and fetches only what changed."""
         return Follower(self._nodes, self._stores, Selection(table, partition, min_window, max_window))
+
+
+def _shared(what: str, found: set[_Part], otherwise: _Part, rows: int) -> _Part:
+    """Returns the partition or window that all the cells have. A default would move their rows to another."""
+    if len(found) > 1 and rows:
+        raise ValueError(f"the snapshot has several {what}s, so say which {what} the new rows go to")
+    return min(found, default=otherwise)

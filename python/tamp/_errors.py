@@ -10,6 +10,10 @@ class BadDataError(Error):
     """The rows or their schema do not fit the table."""
 
 
+class ConflictError(Error):
+    """A cell was written to after it was read, so it was not replaced. Read it again, and start over."""
+
+
 class RefusedError(Error):
     """The cluster did not carry out the call. code is the API's, such as NOT_FOUND, EXISTS or DENIED."""
 

@@ -10,7 +10,7 @@ from dataclasses import KW_ONLY, dataclass
 import pyarrow as pa
 
 from ._cells import Partitions, Windows
-from ._errors import BadDataError, Error, NoVerdictError, RefusedError
+from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
 
@@ -32,6 +32,8 @@ class Append:
     sequence: int = 0
     partition: Partitions = ""
     window: Windows = 0
+    # Set by Client.replace: the cells that the rows take the place of.
+    _replaces: Message | None = None
 
     def __post_init__(self) -> None:
         if bool(self.producer) != bool(self.sequence):
@@ -152,7 +154,7 @@ def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[
         try:
             runs = write(lease, part.append)
             # A producer's empty batch uses up its number, so that the next can follow.
-            if not runs and not part.append.producer:
+            if not runs and not part.append.producer and not part.append._replaces:
                 part.outcome = BadDataError("there are no rows to append")
         except Error as error:
             part.outcome = error
@@ -171,6 +173,7 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         return
     requests = [
         {"token": lease.granted["token"], "runs": runs, "producer": p.append.producer, "sequence": p.append.sequence}
+        | ({"replace": p.append._replaces} if p.append._replaces else {})
         for p, lease, runs in written
     ]
     try:
@@ -181,7 +184,7 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         return
     for (part, lease, _), answer in zip(written, answers, strict=True):
         part.outcome = _outcome(part, answer)
-        if not isinstance(part.outcome, RefusedError):
+        if not isinstance(part.outcome, RefusedError | ConflictError):
             held.discard(lease)
 
 
@@ -201,6 +204,8 @@ def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
             return Error(
                 f'nothing was added: {_MAX_LEASES} leases in a row ended before their commit. See "tamp status"'
             )
+        case "CONFLICT":
+            return ConflictError(f"nothing was changed: {verdict['reason']}")
         case "INVALID":
             return RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
         case _:

@@ -27,13 +27,15 @@ class Selection:
     max_window: int | None
     min_key: Key = None
     max_key: Key = None
+    backup: str | None = None
 
     def cells(self) -> Message:
         bounds = {"partition": self.partition, "min_window": self.min_window, "max_window": self.max_window}
         return {name: value for name, value in bounds.items() if value is not None}
 
     def path(self, **more: object) -> str:
-        return f"{table_path(self.table)}/files?{urlencode(self.cells() | more)}"
+        query = self.cells() | more | ({"backup": self.backup} if self.backup else {})
+        return f"{table_path(self.table)}/files?{urlencode(query)}"
 
     def snapshot(self, listed: Message, runs: Sequence[Message], store: Store, hold: Hold | None) -> Snapshot:
         """listed is the table as the listing gave it."""
@@ -53,7 +55,18 @@ class Selection:
                 p for p in pairs if keys.overlaps(*(base64.b64decode(p[0][end]) for end in ("min_key", "max_key")))
             ]
         files = [file for _, file in pairs]
-        return Snapshot(hold, store, self.table, int(listed["version"]), schema_of(options.columns), files, rows)
+        snapshot = Snapshot(hold, store, self.table, int(listed["version"]), schema_of(options.columns), files, rows)
+        if self.min_key is None and self.max_key is None and not self.backup:
+            snapshot._read = self._replacement(listed, runs)
+        return snapshot
+
+    def _replacement(self, listed: Message, runs: Sequence[Message]) -> Message:
+        written: dict[tuple[str, str], int] = {}
+        for run in runs:
+            cell = run["partition"], run["window"]
+            written[cell] = max(written.get(cell, 0), int(run["written"]))
+        read = [{"partition": cell[0], "window": cell[1], "written": version} for cell, version in written.items()]
+        return {"table_id": listed["id"], "incarnation": listed["incarnation"], "cells": self.cells(), "read": read}
 
 
 def columns_of_files(files: Sequence[File], store: Store) -> Columns:

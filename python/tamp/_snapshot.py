@@ -7,6 +7,7 @@ import pyarrow.dataset as ds
 from ._dataset import files_dataset
 from ._duckdb import duckdb_relation, duckdb_schema
 from ._errors import Error
+from ._nodes import Message
 from ._store import Store
 
 if TYPE_CHECKING:
@@ -58,6 +59,8 @@ class Snapshot:
         # The files reach beyond a range of keys.
         self._rows = rows
         self._closed = False
+        # What Client.replace commits against. None if the snapshot is not of whole, live cells.
+        self._read: Message | None = None
 
     def dataset(self) -> ds.Dataset:
         """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
