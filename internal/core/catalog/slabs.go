@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -159,8 +160,9 @@ func (l *runList) flushCell(cell Cell) {
 
 // flushIn flushes the slabs of some cells.
 func (l *runList) flushIn(cells *tampv1.Cells) {
-	for i := len(l.slabs.all) - 1; i >= 0; i-- {
-		if s := l.slabs.all[i]; s.cell.In(cells) {
+	// A flush moves the last slab into the place of the one that ends, so this goes from the end.
+	for _, s := range slices.Backward(l.slabs.all) {
+		if s.cell.In(cells) {
 			s.flush()
 		}
 	}

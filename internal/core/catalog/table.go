@@ -247,7 +247,8 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
 		end--
 	}
 	added := string(packed)
-	runs := append(c.newRuns[:0], old[:first]...)
+	runs := c.newRuns[:0]
+	runs = append(runs, old[:first]...)
 	for rest := added; rest != ""; {
 		runs = append(runs, Run{})
 		rest = runs[len(runs)-1].cut(rest)

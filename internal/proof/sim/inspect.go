@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -107,7 +108,7 @@ func (h *host) inspectCatalog() {
 	if err := c.Check(); err != nil {
 		h.fail("%v breaks an invariant at index %d: %w", h, h.status.Applied, err)
 	}
-	h.agree(h.group.catalogs, "catalog", h.status.Applied, h.bytesOf(c.Freeze()))
+	h.agree(h.group.catalogs, "catalog", h.status.Applied, binary.LittleEndian.AppendUint64(h.bytesOf(c.Freeze()), c.Digest()))
 }
 
 func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {

@@ -124,23 +124,23 @@ func checkStore(store *tampv1.Store) error {
 }
 
 func (s *Service) command(ctx context.Context, cmd *wire.Command) (*wire.Outcome, error) {
-	call, _, err := s.route(cmd)
+	call, err := s.route(cmd)
 	if err != nil {
 		return nil, err
 	}
 	return s.perform(ctx, call)
 }
 
-func (s *Service) route(cmd *wire.Command) (call door.Call, shards uint32, err error) {
+func (s *Service) route(cmd *wire.Command) (call door.Call, err error) {
 	genesis, err := s.genesis()
 	if err != nil {
-		return call, 0, err
+		return call, err
 	}
 	call, refusal := door.Route(0, cmd, genesis.Shards)
 	if refusal != nil {
-		return call, 0, statusOfRefusal(refusal)
+		return call, statusOfRefusal(refusal)
 	}
-	return call, genesis.Shards, nil
+	return call, nil
 }
 
 // perform returns the first call's outcome or, with an error, the first that was refused.

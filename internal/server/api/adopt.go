@@ -17,7 +17,7 @@ import (
 
 // Import implements tampv1.TampServer.
 func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
-	call, _, err := s.route(&wire.Command{Op: &wire.Command_Import{Import: req}})
+	call, err := s.route(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	if err != nil {
 		return nil, err
 	}

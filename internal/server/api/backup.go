@@ -45,7 +45,7 @@ func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequ
 
 // LogBackupStep logs a step on a shard, and returns the backup that it concerns. No client can make this call.
 func (s *Service) LogBackupStep(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	call, _, err := s.route(&wire.Command{Op: &wire.Command_Backup{Backup: step}})
+	call, err := s.route(&wire.Command{Op: &wire.Command_Backup{Backup: step}})
 	if err != nil {
 		return nil, err
 	}

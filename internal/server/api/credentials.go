@@ -44,7 +44,7 @@ func (s *Service) CreateCredential(ctx context.Context, req *tampv1.CreateCreden
 // RevokeCredential implements tampv1.TampServer. It takes effect in the shards that it reaches, even if it then fails.
 func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error) {
 	byName := &wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: req}}
-	call, _, err := s.route(byName)
+	call, err := s.route(byName)
 	if err != nil {
 		return nil, err
 	}

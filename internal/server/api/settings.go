@@ -15,7 +15,7 @@ import (
 // A refused change is nowhere. After any other error it may have been decided, and then still reaches every shard.
 func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
 	change := &wire.Command{Op: &wire.Command_Configure{Configure: req}}
-	if _, _, err := s.route(change); err != nil {
+	if _, err := s.route(change); err != nil {
 		return nil, err
 	}
 	store := &tampv1.Store{Bucket: "none"}

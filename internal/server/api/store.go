@@ -34,7 +34,7 @@ func (s *Service) CloseStore() { s.store.Close() }
 
 // LogStamp logs a step of a shard's stamps. No client can make this call.
 func (s *Service) LogStamp(ctx context.Context, shard uint32, step *wire.StampStep) error {
-	call, _, err := s.route(&wire.Command{Op: &wire.Command_Stamp{Stamp: step}})
+	call, err := s.route(&wire.Command{Op: &wire.Command_Stamp{Stamp: step}})
 	if err == nil {
 		_, err = s.perform(ctx, door.Call{Shard: shard, Command: call.Command})
 	}
