@@ -23,10 +23,11 @@ var core = map[string][]string{
 	"internal/core/dispatch":  {"internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/catalog"},
 	"internal/core/histogram": {},
+	"internal/core/pace":      {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
 	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
-	"internal/core/door":      {"internal/core/catalog", "internal/core/histogram"},
+	"internal/core/door":      {"internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire"}

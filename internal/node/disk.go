@@ -66,11 +66,14 @@ func (n *Node) diskFault(step string, err error) error {
 }
 
 // Write implements replica.Env.
-func (h *shardHost) Write(w *replica.Write) { h.member.log.add(logstore.Write{Shard: h.id, Write: w}) }
+func (h *shardHost) Write(w *replica.Write) {
+	h.produced = true
+	h.member.log.add(logstore.Write{Shard: h.id, Write: w})
+}
 
 // SaveSnapshot implements replica.Env.
 func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
-	h.disk.Go(func() {
+	h.member.snapshotWork.Go(func() {
 		h.node.savingSnapshot.Lock()
 		defer h.node.savingSnapshot.Unlock()
 		start := time.Now()
@@ -90,7 +93,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 	h.stopFetch()
 	ctx, stop := context.WithCancel(h.node.ctx)
 	h.stopFetch = stop
-	h.disk.Go(func() {
+	h.member.snapshotWork.Go(func() {
 		defer stop()
 		start := time.Now()
 		var snapshot *wire.Snapshot
@@ -118,7 +121,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 
 // DeleteSnapshot implements replica.Env.
 func (h *shardHost) DeleteSnapshot(file uint64) {
-	h.disk.Go(func() {
+	h.member.snapshotWork.Go(func() {
 		if err := h.snapshots.Delete(file); err != nil {
 			h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
 		}

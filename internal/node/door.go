@@ -14,8 +14,13 @@ type doorHost struct {
 	member  *member
 	mailbox *mailbox
 	door    *door.Door
+	alarm   alarm
+	// What this turn has forwarded: to this node's shards, and whether to any other's.
+	local     []*wire.Forward
+	forwarded bool
 
 	// Published at each tick.
+	patient           atomic.Bool
 	ready, serving    atomic.Bool
 	reached           atomic.Uint64 // A bit for each shard.
 	sessions, waiting atomic.Uint64
@@ -23,7 +28,8 @@ type doorHost struct {
 }
 
 func newDoorHost(m *member) *doorHost {
-	h := &doorHost{member: m, mailbox: newMailbox()}
+	h := &doorHost{member: m}
+	h.mailbox = m.scheduler.mailbox(h)
 	h.door = door.New(m.id, rand.Uint64()|1, m.genesis.Shards, h)
 	return h
 }
@@ -31,6 +37,7 @@ func newDoorHost(m *member) *doorHost {
 func (h *doorHost) tick(now time.Duration) {
 	h.door.Tick(now)
 	h.tickedAt.Store(int64(now))
+	h.patient.Store(h.door.Patient())
 	h.ready.Store(h.door.Ready(now))
 	h.serving.Store(h.door.Serving(now))
 	h.reached.Store(h.door.Reached(now))
@@ -39,16 +46,28 @@ func (h *doorHost) tick(now time.Duration) {
 }
 
 func (h *doorHost) advance(now time.Duration) bool {
-	h.door.Advance(now)
-	time.Sleep(h.door.Rest())
+	h.alarm.set(h.mailbox, now, h.door.Advance(now))
+	if len(h.local) > 0 || h.forwarded {
+		// Commands for other nodes leave first, since they have further to go.
+		m := h.member
+		m.transport.Flush()
+		m.scheduler.together(func(b batch) {
+			for _, f := range h.local {
+				m.deliverForward(b, m.id, f)
+			}
+		})
+		clear(h.local)
+		h.local, h.forwarded = h.local[:0], false
+	}
 	return false
 }
 
 // Forward implements door.Env.
 func (h *doorHost) Forward(to uint64, f *wire.Forward) {
 	if to == h.member.id {
-		h.member.deliverForward(to, f)
+		h.local = append(h.local, f)
 	} else {
+		h.forwarded = true
 		h.member.transport.Forward(to, f)
 	}
 }

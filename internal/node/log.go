@@ -29,7 +29,7 @@ type logHost struct {
 	writingSince atomic.Int64
 }
 
-// runReplicas reads the log, and then runs it and the shards until the node stops.
+// runReplicas reads the log, starts the shards, and then writes the log until the node stops.
 func (h *logHost) runReplicas(identity *wire.Identity) {
 	boots, err := h.open(identity)
 	if err != nil {
@@ -39,7 +39,7 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 	var shards sync.WaitGroup
 	for _, s := range h.member.hosted {
 		boot := boots[s.id]
-		shards.Go(func() { s.run(boot) })
+		shards.Go(func() { s.start(boot) })
 	}
 	h.run()
 	shards.Wait()
@@ -75,15 +75,23 @@ func withoutOtherReplica(damage error) error {
 // add queues a write. Each replica has one out at a time, which bounds the queue.
 func (h *logHost) add(w logstore.Write) {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	h.queued = append(h.queued, w)
-	h.mu.Unlock()
-	signal(h.wake)
+}
+
+// flush has what is queued written, after any write that is under way.
+func (h *logHost) flush() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.queued) > 0 {
+		signal(h.wake)
+	}
 }
 
 func (h *logHost) run() {
 	tidy := time.NewTicker(tidyEvery)
 	defer tidy.Stop()
-	var batch []logstore.Write
+	var writes []logstore.Write
 	for {
 		var err error
 		select {
@@ -93,10 +101,10 @@ func (h *logHost) run() {
 			err = h.timed(h.tidy)
 		case <-h.wake:
 			h.mu.Lock()
-			batch, h.queued = h.queued, batch[:0]
+			writes, h.queued = h.queued, writes[:0]
 			h.mu.Unlock()
-			err = h.timed(func() error { return h.write(batch) })
-			clear(batch)
+			err = h.timed(func() error { return h.write(writes) })
+			clear(writes)
 		}
 		switch {
 		case errors.Is(err, logstore.ErrMarker):
@@ -116,18 +124,20 @@ func (h *logHost) timed(step func() error) error {
 	return step()
 }
 
-func (h *logHost) write(batch []logstore.Write) error {
-	if len(batch) == 0 {
+func (h *logHost) write(writes []logstore.Write) error {
+	if len(writes) == 0 {
 		return nil
 	}
-	if err := h.log.Write(batch...); err != nil {
+	if err := h.log.Write(writes...); err != nil {
 		return err
 	}
-	for _, w := range batch {
-		s := h.member.shards[w.Shard]
-		s.noteState(w.State)
-		s.mailbox.post(func(now time.Duration) { s.shard.Replica().Written(now) })
-	}
+	h.member.scheduler.together(func(b batch) {
+		for _, w := range writes {
+			s := h.member.shards[w.Shard]
+			s.noteState(w.State)
+			b.post(s.mailbox, func(now time.Duration) { s.shard.Replica().Written(now) })
+		}
+	})
 	return nil
 }
 
@@ -135,8 +145,8 @@ func (h *logHost) tidy() error {
 	reserves := h.node.reserves.Load()
 	due, err := h.log.Tidy(reserves != nil && reserves.diskTight)
 	for _, id := range due {
-		if s := h.member.shard(id); s != nil {
-			s.offer(func(time.Duration) { s.shard.Replica().SaveSnapshotSoon() })
+		if s := h.member.loadedShard(id); s != nil {
+			s.mailbox.offer(func(time.Duration) { s.shard.Replica().SaveSnapshotSoon() })
 		}
 	}
 	return err

@@ -188,18 +188,19 @@ func (n *Node) start(identity *wire.Identity) {
 		}
 	}
 	n.openAddressBook(m, identity)
+	m.scheduler = &scheduler{clock: n.now}
 	m.transport = transport.New(transport.Config{
-		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger,
+		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost,
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
-	m.door = newDoorHost(m)
+	m.flusher, m.door = newFlusher(m), newDoorHost(m)
 	m.door.tickedAt.Store(int64(n.now()))
 	for _, id := range shardsOf(genesis, m.id) {
 		m.shards[id] = newShardHost(n, m, id)
 		m.hosted = append(m.hosted, m.shards[id])
 	}
 	n.member.Store(m)
-	n.wg.Go(func() { m.door.mailbox.run(n.ctx.Done(), n.now, m.door) })
+	n.wg.Go(func() { n.runMachines(m) })
 	n.wg.Go(func() { m.log.runReplicas(identity) })
 	n.wg.Go(func() { n.keepReserves(m) })
 	close(n.started)

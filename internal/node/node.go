@@ -1,7 +1,9 @@
 // Package node runs a member's door and shards on real goroutines, disks and sockets.
 //
-// Each machine has one goroutine and one mailbox. Whatever is slow, such as a sync, a snapshot or
-// marshalling, happens elsewhere and comes back as an event.
+// The door and each shard are step machines, each with a mailbox. A scheduler gives them turns on a few
+// goroutines, and no machine has two turns at once, so they need no locks. What they send and write in one
+// round leaves together: one frame to each peer, and one sync of the node's log. Whatever is slow, such as
+// that sync, a snapshot or marshalling, happens elsewhere and comes back as an event.
 package node
 
 import (
@@ -101,6 +103,11 @@ type Node struct {
 
 // member is the part of a node that exists once it has a genesis. Its fields never change.
 type member struct {
+	scheduler *scheduler
+	flusher   *flusher
+	// snapshotWork holds the goroutines that save, fetch and delete snapshots.
+	snapshotWork sync.WaitGroup
+
 	genesis   *tampv1.Genesis
 	id        uint64
 	addresses *transport.AddressBook
@@ -132,7 +139,10 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, folder: folder, opened: time.Now(), started: make(chan struct{}), failed: make(chan error, 1)}
+	// The node's clock is monotonic, but starts in step with the wall clock's seconds, so that nodes share their beats.
+	opened := time.Now()
+	opened = opened.Add(-time.Duration(opened.Nanosecond()))
+	n := &Node{cfg: cfg, folder: folder, opened: opened, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
@@ -200,6 +210,7 @@ func (n *Node) shutDown() error {
 		n.membership.Unlock()
 		n.wg.Wait()
 		if m != nil {
+			m.snapshotWork.Wait()
 			m.transport.Close()
 		}
 		done <- n.folder.Close()

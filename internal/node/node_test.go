@@ -165,7 +165,7 @@ func TestStalledShardHoldsUpNeitherStatusNorAnAbandonedRead(t *testing.T) {
 }
 
 func TestMailboxBoundsMessagesApartFromOtherEvents(t *testing.T) {
-	m := newMailbox()
+	m := (&scheduler{clock: func() time.Duration { return 0 }}).mailbox(nil)
 	for _, add := range []func(event){m.post, m.offer} {
 		for range 2 * maxMailboxMessages {
 			add(func(time.Duration) {})

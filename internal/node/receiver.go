@@ -23,28 +23,52 @@ func (r receiver) Transport() *transport.Transport {
 
 func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
 	m := r.member.Load()
-	for _, sm := range parcel.ShardMessages {
-		if h := m.shard(sm.Shard); h != nil && sm.Message != nil {
-			h.offer(func(now time.Duration) { h.shard.Replica().Receive(now, from, sm.Message) })
+	m.scheduler.together(func(b batch) {
+		for _, sm := range parcel.ShardMessages {
+			if h := m.loadedShard(sm.Shard); h != nil && sm.Message != nil {
+				b.offer(h.mailbox, func(now time.Duration) { h.shard.Replica().Receive(now, from, sm.Message) })
+			}
 		}
+		for _, f := range parcel.Forwards {
+			m.deliverForward(b, from, f)
+		}
+		for _, report := range parcel.Reports {
+			m.deliverReport(b, from, report)
+		}
+	})
+}
+
+func (n *Node) peerLost(peer uint64) {
+	m := n.member.Load()
+	if m == nil {
+		return
 	}
-	for _, f := range parcel.Forwards {
-		m.deliverForward(from, f)
+	m.scheduler.together(func(b batch) {
+		for _, h := range m.hosted {
+			if h.isLoaded() {
+				b.offer(h.mailbox, func(time.Duration) { h.shard.Replica().PeerLost(peer) })
+			}
+		}
+	})
+}
+
+// loadedShard leaves out a shard that is still loading. Messages for it would be stale by the time it ran.
+func (m *member) loadedShard(id uint32) *shardHost {
+	if h := m.shard(id); h != nil && h.isLoaded() {
+		return h
 	}
-	for _, report := range parcel.Reports {
-		m.deliverReport(from, report)
+	return nil
+}
+
+func (m *member) deliverForward(b batch, from uint64, f *wire.Forward) {
+	if h := m.loadedShard(f.Shard); h != nil {
+		b.offer(h.mailbox, func(now time.Duration) { h.shard.Forward(now, from, f) })
 	}
 }
 
-func (m *member) deliverForward(from uint64, f *wire.Forward) {
-	if h := m.shard(f.Shard); h != nil && len(f.Ids) == len(f.Commands) {
-		h.offer(func(now time.Duration) { h.shard.Forward(now, from, f) })
-	}
-}
-
-func (m *member) deliverReport(from uint64, r *wire.Report) {
+func (m *member) deliverReport(b batch, from uint64, r *wire.Report) {
 	if r.Shard < m.genesis.Shards {
-		m.door.mailbox.offer(func(now time.Duration) { m.door.door.Report(now, from, r) })
+		b.offer(m.door.mailbox, func(now time.Duration) { m.door.door.Report(now, from, r) })
 	}
 }
 

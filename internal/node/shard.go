@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +23,8 @@ type shardHost struct {
 	members   []uint64
 	logger    *slog.Logger
 	mailbox   *mailbox
-	standIn   *standIn
+	repeater  *heartbeatRepeater
 	snapshots logstore.Snapshots
-	// disk holds the goroutines that must end before the folder closes.
-	disk sync.WaitGroup
 
 	// loaded is closed once shard is set. Events are posted only after that.
 	loaded chan struct{}
@@ -37,27 +34,36 @@ type shardHost struct {
 	detail            atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	stalledRetentions atomic.Uint64
 
-	// Only the shard's goroutine uses these.
+	// The leader's commands as of its last turn, for the flusher.
+	waiting, inFlight atomic.Int64
+	// allowCut is an event, made once.
+	allowCut event
+
+	// Only the shard's own turns use these.
 	shard     *shard.Shard
 	narrator  narrator
 	rates     rates
 	measured  *catalog.Catalog
 	stopFetch func()
+	// exchanged says that the last turn left the applying to the next. produced says that this one has something to flush.
+	exchanged, produced bool
 }
 
 func newShardHost(n *Node, m *member, id uint32) *shardHost {
 	h := &shardHost{
 		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
-		mailbox: newMailbox(), snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
+		snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
 		stopFetch: func() {},
 	}
-	h.standIn = newStandIn(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
+	h.mailbox, h.allowCut = m.scheduler.mailbox(h), func(time.Duration) { h.shard.AllowCut() }
+	h.repeater = newHeartbeatRepeater(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
 	h.narrator = narrator{logger: h.logger, member: m}
 	h.view.Store(&view{status: &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}})
 	return h
 }
 
-func (h *shardHost) run(boot replica.Boot) {
+// start loads the shard. It takes turns from then on.
+func (h *shardHost) start(boot replica.Boot) {
 	n := h.node
 	boot, err := h.load(boot)
 	if err != nil {
@@ -71,26 +77,34 @@ func (h *shardHost) run(boot replica.Boot) {
 		Replica: replica.Config{ID: h.member.id, Members: h.members, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
 	}, boot, h)
 	close(h.loaded)
-	h.mailbox.run(n.ctx.Done(), n.now, h)
-	h.standIn.stop()
-	h.disk.Wait()
+	h.mailbox.wake()
 }
 
 func (h *shardHost) tick(now time.Duration) {
-	h.standIn.tick()
+	h.repeater.tickTaken()
 	h.shard.Tick(now)
-	h.publish(now)
-	h.narrator.observe(now, h.shard.Replica().Status())
-	h.narrator.observeThrottling(now, h.view.Load().status.Throttled)
+	status, last := h.shard.Replica().Status(), h.view.Load()
+	if now-last.at >= publishEvery || status.State != last.status.State || status.Leader != last.status.Leader {
+		h.publish(now)
+		h.narrator.observe(now, status)
+		h.narrator.observeThrottling(now, h.view.Load().status.Throttled)
+	}
 }
 
-func (h *shardHost) advance(now time.Duration) bool { return h.shard.Advance(now) }
-
-// offer drops messages that come while the shard loads. They would be stale by the time it ran.
-func (h *shardHost) offer(e event) {
-	if h.isLoaded() {
-		h.mailbox.offer(e)
+// advance applies in a turn of its own if there is something to send or write first. The flusher runs in between.
+func (h *shardHost) advance(now time.Duration) (more bool) {
+	if !h.exchanged {
+		h.shard.Exchange(now)
 	}
+	h.exchanged = !h.exchanged && h.produced && h.shard.Replica().HasUnapplied()
+	more = h.exchanged || h.shard.Advance(now)
+	waiting, inFlight := h.shard.Commands()
+	h.inFlight.Store(int64(inFlight))
+	if before := h.waiting.Swap(int64(waiting)); h.produced || int64(waiting) > before {
+		h.produced = false
+		h.member.flusher.mailbox.wake()
+	}
+	return more
 }
 
 func (h *shardHost) isLoaded() bool {
@@ -104,15 +118,17 @@ func (h *shardHost) isLoaded() bool {
 
 // Send implements replica.Env.
 func (h *shardHost) Send(to uint64, m *wire.ReplicaMessage) {
-	h.standIn.note(to, m)
+	h.produced = true
+	h.repeater.note(to, m)
 	h.member.transport.Send(to, h.id, m)
 }
 
 // Report implements shard.Env.
 func (h *shardHost) Report(to uint64, r *wire.Report) {
 	if to == h.member.id {
-		h.member.deliverReport(to, r)
+		h.member.scheduler.together(func(b batch) { h.member.deliverReport(b, to, r) })
 	} else {
+		h.produced = true
 		h.member.transport.Report(to, r)
 	}
 }

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// A view is at most this old, and is renewed sooner if the leader changes.
+	publishEvery = 200 * time.Millisecond
 	// Status waits this long in all for fresh views, then uses those of the last tick.
 	statusPatience = 100 * time.Millisecond
 	// An ordinary recovery is over before it is first mentioned.

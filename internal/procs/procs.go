@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -15,10 +16,11 @@ import (
 
 const (
 	look = 100 * time.Millisecond
-	// After so many looks with room to spare, a process keeps enough processors to be two thirds as busy as crowded.
+	// After so many looks with room to spare, a process gives up the processors that it can do without.
 	calmLooks = 10
 	// Tasks that compute take turns of 10 ms, and a heartbeat may wait behind all those of one processor.
 	tasksPerProcessor = 16
+	slowWait          = 10 * time.Millisecond
 )
 
 // FitWorker steers GOMAXPROCS until stop is called, for a process that runs up to this many long tasks at
@@ -26,16 +28,18 @@ const (
 // runs under the policy for batch work.
 func FitWorker(tasks int) (stop func()) {
 	undo := runAsBatch()
-	unfit := fit(governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor), crowded: 0.6})
+	unfit := fit(governor{least: max(1, (tasks+tasksPerProcessor-1)/tasksPerProcessor), most: all, comfortable: 0.4, crowded: 0.6})
 	return func() {
 		unfit()
 		undo()
 	}
 }
 
-// FitCoordinator steers GOMAXPROCS for a process that gives up processors only when it is nearly idle. On a
-// starved machine it would otherwise take the little CPU that it gets for all that it needs.
-func FitCoordinator() (stop func()) { return fit(governor{least: 2, crowded: 0.1}) }
+// FitCoordinator steers GOMAXPROCS for a process that runs on one or two processors while those are enough, and
+// otherwise on all. At 500 jobs a second, one takes about half the CPU that all do: see journal/rounds.md.
+func FitCoordinator() (stop func()) {
+	return fit(governor{least: 1, most: 2, comfortable: 0.7, crowded: 0.85})
+}
 
 func fit(g governor) (stop func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
@@ -47,6 +51,7 @@ func fit(g governor) (stop func()) {
 		defer runtime.SetDefaultGOMAXPROCS()
 		ticker := time.NewTicker(look)
 		defer ticker.Stop()
+		var waits runWaits
 		for want := g.least; ; {
 			if want == all {
 				runtime.SetDefaultGOMAXPROCS() // It follows a container's limit too.
@@ -59,7 +64,12 @@ func fit(g governor) (stop func()) {
 			case <-stopped:
 				return
 			}
-			want = g.next(runtime.GOMAXPROCS(0), float64(cpuTime()-used)/float64(time.Since(began)))
+			have, busy := runtime.GOMAXPROCS(0), float64(cpuTime()-used)/float64(time.Since(began))
+			// On a starved machine a process uses little CPU however much it needs, but its goroutines wait long to run.
+			if waits.long() {
+				busy = float64(have)
+			}
+			want = g.next(have, busy)
 		}
 	})
 	return func() {
@@ -72,7 +82,10 @@ func fit(g governor) (stop func()) {
 const all = math.MaxInt
 
 type governor struct {
-	least int
+	// A process that needs more than most keeps them all.
+	least, most int
+	// It needs enough processors to keep this share of them busy.
+	comfortable float64
 	// A process that keeps more than this share of its processors busy for one look gets them all back.
 	crowded float64
 	// The looks since the last decision, and the sum of the cores that were busy in them.
@@ -83,11 +96,14 @@ type governor struct {
 // next returns how many processors to have, given those that there were and the cores that were busy.
 func (g *governor) next(have int, busy float64) int {
 	g.looks, g.busy = g.looks+1, g.busy+busy
-	want := max(g.least, int(math.Ceil(1.5*g.busy/calmLooks/g.crowded)))
-	if busy > g.crowded*float64(have) {
+	want := max(g.least, int(math.Ceil(g.busy/calmLooks/g.comfortable)))
+	switch {
+	case busy > g.crowded*float64(have):
 		want = all
-	} else if g.looks < calmLooks {
+	case g.looks < calmLooks:
 		return have
+	case want > g.most:
+		want = all
 	}
 	g.looks, g.busy = 0, 0
 	return want
@@ -97,4 +113,22 @@ func cpuTime() time.Duration {
 	var used syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only on bad arguments.
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// runWaits watches how long goroutines that are ready wait for a processor.
+type runWaits struct{ total, slow uint64 }
+
+// long reports whether a quarter of the waits since the last call were slow ones.
+func (w *runWaits) long() bool {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	before, histogram := *w, sample[0].Value.Float64Histogram()
+	*w = runWaits{}
+	for i, count := range histogram.Counts {
+		w.total += count
+		if histogram.Buckets[i] >= slowWait.Seconds() {
+			w.slow += count
+		}
+	}
+	return 4*(w.slow-before.slow) > w.total-before.total
 }

@@ -8,7 +8,7 @@ import (
 
 func TestProcessorsComeBackAtOnceAndGoSlowly(t *testing.T) {
 	const cores = 16
-	g, have := governor{least: 2, crowded: 0.6}, cores
+	g, have := governor{least: 2, most: all, comfortable: 0.4, crowded: 0.6}, cores
 	for i, step := range []struct {
 		demand      float64
 		looks, want int

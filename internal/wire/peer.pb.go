@@ -37,12 +37,6 @@ type Forward struct {
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// How many shards the door reaches.
 	Reach uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
-	// How long the door pauses between rounds. It is 0 unless the door is crowded.
-	RestUs uint32 `protobuf:"varint,8,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
-	// From the leader's own door: members that commit far sooner, the quickest first. One should take the shard over.
-	Successors []uint64 `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`
-	// The door's member has given shards away, and wants none back yet.
-	Relieved bool `protobuf:"varint,10,opt,name=relieved,proto3" json:"relieved,omitempty"`
 	// Set while the door's member is using its reserve of memory or disk.
 	Shortage      *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -128,27 +122,6 @@ func (x *Forward) GetReach() uint32 {
 	return 0
 }
 
-func (x *Forward) GetRestUs() uint32 {
-	if x != nil {
-		return x.RestUs
-	}
-	return 0
-}
-
-func (x *Forward) GetSuccessors() []uint64 {
-	if x != nil {
-		return x.Successors
-	}
-	return nil
-}
-
-func (x *Forward) GetRelieved() bool {
-	if x != nil {
-		return x.Relieved
-	}
-	return false
-}
-
 func (x *Forward) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
@@ -228,8 +201,6 @@ type Report struct {
 	BestReach uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
 	// How late the leader's ticks have been of late. An echo that is older for that reason says nothing of the door's link.
 	LagMs uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// How long its entries have lately taken from the cut until their apply began, or 0.
-	CommitUs uint32 `protobuf:"varint,10,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
 	// Changes whenever what writers remember of the shard's tables may have become wrong. Never 0.
 	Epoch         uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -325,13 +296,6 @@ func (x *Report) GetBestReach() uint32 {
 func (x *Report) GetLagMs() uint32 {
 	if x != nil {
 		return x.LagMs
-	}
-	return 0
-}
-
-func (x *Report) GetCommitUs() uint32 {
-	if x != nil {
-		return x.CommitUs
 	}
 	return 0
 }
@@ -616,7 +580,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xc2\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xed\x01\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -624,17 +588,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05reach\x18\a \x01(\rR\x05reach\x12\x17\n" +
-	"\arest_us\x18\b \x01(\rR\x06restUs\x12\x1e\n" +
-	"\n" +
-	"successors\x18\t \x03(\x04R\n" +
-	"successors\x12\x1a\n" +
-	"\brelieved\x18\n" +
-	" \x01(\bR\brelieved\x12/\n" +
+	"\x05reach\x18\a \x01(\rR\x05reach\x12/\n" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xba\x02\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\x9d\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -645,9 +603,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
-	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x1b\n" +
-	"\tcommit_us\x18\n" +
-	" \x01(\rR\bcommitUs\x12\x14\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x14\n" +
 	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xc0\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +

@@ -2,8 +2,8 @@ package door
 
 import (
 	"testing"
-	"time"
 
+	"github.com/quarrystone/tamp/internal/core/pace"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,25 +16,20 @@ func (r *rig) commit(shard uint32, n int) {
 	r.call(r.open(1), calls...)
 }
 
-func TestADoorRestsOnlyWhileLiveShardsOweItMuch(t *testing.T) {
+func TestADoorHoldsCommandsOnlyForAMomentAndOnlyIfMoreMayCome(t *testing.T) {
 	r := newRig(t, 2)
-	expect := func(when string, want time.Duration) {
-		t.Helper()
-		if got := r.Rest(); got != want {
-			t.Fatalf("%s, the door rests for %v, want %v", when, got, want)
-		}
-	}
 	r.report(0, 1, 0)
 	r.report(1, 1, 0)
-	r.commit(0, 1000)
-	expect("with few commands", 0)
-	r.commit(1, 10_000)
-	expect("with a burst for one shard", (1000+maxLinkCrowd)*restPerCommand)
-	r.report(0, 1, 0, &wire.Outcome{Id: 500})
-	expect("after an answer", (999+maxLinkCrowd)*restPerCommand)
-	r.wait(silentAfter + sweepEvery)
-	r.report(0, 1, 0)
-	expect("once that shard is silent", 0)
+	r.commit(0, 1)
+	r.expect(1)
+	r.commit(0, 30)
+	r.commit(1, 1)
+	r.expect(0)
+	r.now = r.Advance(r.now)
+	if r.now > pace.DoorBeat || r.Advance(r.now) != 0 {
+		t.Errorf("the door still waits at %v", r.now)
+	}
+	r.expect(31)
 }
 
 func TestACrowdedDoorPassesOverOnlyShardsWhoseJobsHardlyWait(t *testing.T) {

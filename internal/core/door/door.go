@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/histogram"
+	"github.com/quarrystone/tamp/internal/core/pace"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -34,8 +35,8 @@ type Door struct {
 	env          Env
 	now          time.Duration
 	sweptAt      time.Duration
-	relief       relief
-	rest         time.Duration
+	pacer        pace.Pacer
+	crowded      bool
 
 	links    []*link   // One for each shard.
 	nextLink int       // Shards take turns at free slots.
@@ -147,19 +148,21 @@ func (d *Door) Tick(now time.Duration) {
 	d.sweptAt = now
 	d.expirePolls()
 	d.forgetWorkers()
-	d.seekRelief()
 	for _, l := range d.links {
 		d.sweep(l)
 	}
 }
 
-// Advance claims jobs for idle slots, and sends what is waiting in both directions.
-func (d *Door) Advance(now time.Duration) {
+// Advance claims jobs for idle slots, and sends what is waiting in both directions. Commands for the leaders may be
+// held back for a moment, so that more can join them. Advance must then be called again by wakeAt, which is otherwise 0.
+func (d *Door) Advance(now time.Duration) (wakeAt time.Duration) {
 	d.now = now
-	d.rest = d.chooseRest()
 	d.claim()
-	for _, l := range d.links {
-		d.flush(l)
+	unsent, sent := d.count()
+	if _, wakeAt = d.pacer.Forward(now, unsent, sent); wakeAt == 0 {
+		for _, l := range d.links {
+			d.flush(l)
+		}
 	}
 	d.announceEpochs()
 	elsewhere := len(d.answered) > 0 && !d.Serving(now)
@@ -170,6 +173,7 @@ func (d *Door) Advance(now time.Duration) {
 		s.outcomes, s.answered = nil, false
 	}
 	d.answered = slices.Delete(d.answered, 0, len(d.answered))
+	return wakeAt
 }
 
 // Leave sends every client elsewhere: those with polls now, and the others when they next speak.
@@ -183,6 +187,9 @@ func (d *Door) Leave() {
 
 // SetShortage tells the leaders, from now on, what the door's member is short of. Nil means nothing.
 func (d *Door) SetShortage(s *wire.Shortage) { d.shortage = s }
+
+// Patient reports whether the door's load is a steady one, whose commands it sends only at long beats.
+func (d *Door) Patient() bool { return d.pacer.Patient(d.now) }
 
 // Sessions returns the number of open sessions.
 func (d *Door) Sessions() int { return d.sessions.Len() }

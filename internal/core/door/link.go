@@ -34,8 +34,6 @@ type link struct {
 	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
 	epoch          uint64
-	commitTime     time.Duration
-	successors     []uint64 // For the next Forward.
 	bestReach      uint32
 	claims         map[string]int // Without an outcome yet, by the format of the offer that each was made for.
 
@@ -132,7 +130,6 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	}
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
 	l.epoch = r.GetEpoch()
-	l.commitTime = time.Duration(r.GetCommitUs()) * time.Microsecond
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4
 	if mine {
@@ -215,10 +212,8 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
-			RestUs: uint32(d.rest.Microseconds()), Successors: l.successors, Relieved: d.now < d.relief.until,
 			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}
-		l.successors = nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
 			if o.queued = false; !o.answered {

@@ -36,7 +36,7 @@ func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		l := d.links[d.nextLink]
-		if offer := d.fairOffer(s, l, group); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.rest > 0)) {
+		if offer := d.fairOffer(s, l, group); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.crowded)) {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l, offer
 		}
@@ -49,7 +49,7 @@ func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
 // slots are what is scarce, so a busy shard or a crowded door skips the comparison.
 func (d *Door) fairOffer(s *Session, l *link, group *slots) *wire.Offer {
 	offer := l.offerFor(d.now, s, group)
-	if offer == nil || offer.GetRate() >= busyRate || d.rest > 0 {
+	if offer == nil || offer.GetRate() >= busyRate || d.crowded {
 		return offer
 	}
 	same := &slots{formats: []string{offer.GetFormat()}, honoursCuts: group.honoursCuts}
@@ -69,7 +69,7 @@ func (l *link) finish(o *wire.Offer) int64 {
 // latestClock returns the latest virtual time among the shards that offer a format. It is 0 if there is only
 // one of them, or if the door is too crowded to compare them.
 func (d *Door) latestClock(format string) (clock int64) {
-	if d.rest > 0 {
+	if d.crowded {
 		return 0
 	}
 	offers := 0

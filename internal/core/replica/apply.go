@@ -62,6 +62,9 @@ func (r *Replica) Uncommitted() int {
 	return int(r.log.last().Index - r.log.commit)
 }
 
+// HasUnapplied reports whether committed entries wait for Apply.
+func (r *Replica) HasUnapplied() bool { return r.applier.index < r.log.commit }
+
 // Apply applies a bounded amount of what is committed and runs the reads that are ready.
 // It reports whether more remains.
 func (r *Replica) Apply() bool {

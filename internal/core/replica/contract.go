@@ -28,6 +28,8 @@ type Config struct {
 	Members []uint64
 	// Shards is how many groups may share a link to a member. Zero means 1.
 	Shards uint32
+	// Spread is the same on all members. It varies, between groups, which of them succeeds a dead leader.
+	Spread uint64
 	// Name gives a member's name, for messages. Without it they show ids.
 	Name func(member uint64) string
 	// Seed drives nonces, file names and election timeouts. It must be fresh and random at every boot.

@@ -31,7 +31,6 @@ type disk struct {
 
 	writing              *Write
 	startedAt, tookTicks uint64
-	began, took          time.Duration
 	// What waits for the write in flight, and for the one after it.
 	current, next waiters
 }
@@ -85,7 +84,7 @@ func (r *Replica) startAfterWrite() {
 }
 
 // nextWrite returns the write to start now, if any.
-func (r *Replica) nextWrite(now time.Duration) *Write {
+func (r *Replica) nextWrite() *Write {
 	d, l := &r.disk, &r.log
 	if d.writing != nil {
 		return nil
@@ -113,17 +112,17 @@ func (r *Replica) nextWrite(now time.Duration) *Write {
 	d.synced = min(d.synced, l.handed)
 	l.handed = l.last().Index
 	d.last, d.snapshot = l.handed, l.snapshot
-	d.dirty, d.writing, d.startedAt, d.began = false, w, r.ticks, now
+	d.dirty, d.writing, d.startedAt = false, w, r.ticks
 	d.current, d.next = d.next, waiters{}
 	return w
 }
 
 // Written ends the Write in flight.
-func (r *Replica) Written(now time.Duration) {
+func (r *Replica) Written(_ time.Duration) {
 	d := &r.disk
 	done, state := d.current, d.writing.State
 	d.writing, d.current = nil, waiters{}
-	d.syncs, d.took = d.syncs+1, now-d.began
+	d.syncs++
 	d.marker, d.term, d.synced, d.tookTicks = state.GetMarker(), state.GetTerm(), d.last, r.ticks-d.startedAt
 
 	r.outbox = append(r.outbox, done.messages...)
@@ -139,13 +138,10 @@ func (r *Replica) Written(now time.Duration) {
 	}
 }
 
-// SyncTime returns how long the last Write took.
-func (r *Replica) SyncTime() time.Duration { return r.disk.took }
-
 // backlogged reports whether the disk or the machine is too far behind the commits to take more
 // entries. Entries that are not yet committed have the leader's own limit. The log that a boot found
 // does not count, or no majority would form before most members had replayed it.
 func (r *Replica) backlogged() bool {
 	done := min(r.disk.synced, max(r.applier.index, r.applier.booted))
-	return r.log.bytesThrough(r.log.commit)-r.log.bytesThrough(done) > maxBacklogBytes
+	return r.log.bytesThrough(r.log.commit)-r.log.bytesThrough(done) > r.shareOfMemory(maxBacklogBytes)
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -17,6 +19,8 @@ const (
 	minTimeoutTicks, maxTimeoutTicks = leaseTicks + 1, 20
 	// A pre-vote disturbs nobody, so one that fails is soon repeated.
 	minRetryTicks, maxRetryTicks = 3, 6
+	// When a leader's process has died, its followers campaign this far apart.
+	successorTicks = 2
 	// A leader resigns after this long without replies from a majority.
 	resignTicks = 16
 	// A member can take over if it has replied, and had what was committed, this recently.
@@ -67,7 +71,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 	case s.RaftState == raft.StateLeader:
 		e.wonAt, e.first, e.pace = r.ticks, r.log.last(), pace{since: r.ticks}
 		for _, p := range r.peers {
-			p.heardAt, p.pace = r.ticks, e.pace
+			p.heardAt, p.pace, p.toldCommit, p.notice = r.ticks, e.pace, 0, nil
 		}
 	case s.RaftState == raft.StateCandidate:
 		// A split vote is retried quickly at first, then slowly enough for any network or disk.
@@ -162,6 +166,21 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 		r.drain()
 		r.election.timer = r.between(1, maxRetryTicks)
 	}
+}
+
+// PeerLost says that the connection to a member has broken, as it does at once when a process dies. If that member
+// leads, its followers need not wait out its silence. They campaign in turn, so that they do not split the vote.
+// A false alarm does no harm: the others still hear the leader, and refuse the pre-vote.
+func (r *Replica) PeerLost(member uint64) {
+	if r.raft == nil || r.election.leader != member {
+		return
+	}
+	_ = r.raft.ForgetLeader() // It never fails.
+	r.drain()
+	others := slices.DeleteFunc(slices.Clone(r.cfg.Members), func(id uint64) bool { return id == member })
+	// Groups that had the same leader start with different members, so that its shards are shared out.
+	place := (uint64(slices.Index(others, r.cfg.ID)) + r.cfg.Spread) % uint64(len(others))
+	r.election.timer = 1 + place*successorTicks
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.

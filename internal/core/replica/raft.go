@@ -22,7 +22,7 @@ const (
 
 // startRaft makes a follower from the log and hard state in memory.
 func (r *Replica) startRaft() {
-	inflightBytes := maxInflightBytes / uint64(max(r.cfg.Shards, 1))
+	inflightBytes := r.share(maxInflightBytes)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		ElectionTick:              leaseTicks,
@@ -32,7 +32,7 @@ func (r *Replica) startRaft() {
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             min(maxMessageBytes, inflightBytes/4),
 		MaxCommittedSizePerReady:  maxBacklogBytes,
-		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxUncommittedEntriesSize: r.shareOfMemory(maxUncommittedBytes),
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          inflightBytes,
 		CheckQuorum:               true,
@@ -80,6 +80,8 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	switch {
 	case kind == pb.MsgSnap:
 		r.receiveOffer(p, m)
+	case kind == pb.MsgReadIndex:
+		r.receiveRead(p, m)
 	case kind == pb.MsgApp && len(m.GetEntries()) > 0 && r.backlogged():
 	default:
 		r.step(&pb.Message{
@@ -130,7 +132,7 @@ func (r *Replica) drain() {
 				// returns to the term before, free to lead the same term again with other entries.
 				r.sendSynced(r.peer(m.GetTo()), r.toWire(m))
 			default:
-				r.send(r.peer(m.GetTo()), r.toWire(m))
+				r.sendRaft(r.peer(m.GetTo()), m)
 			}
 		}
 		for _, state := range ready.ReadStates {
@@ -175,6 +177,9 @@ func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
 	out := &wire.RaftMessage{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Entries: entriesToWire(m.GetEntries()), Context: m.GetContext(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+	}
+	if m.GetType() == pb.MsgReadIndex {
+		out.Term = r.log.term // Raft leaves it out. See receiveRead.
 	}
 	if m.GetType() == pb.MsgSnap {
 		out.Snapshot, out.Loan, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.loan(), r.log.base.Index

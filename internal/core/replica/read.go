@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const (
@@ -56,6 +59,23 @@ func (r *Replica) askForReads() {
 	q.retryAt = q.now + readRetry
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.batch))
 	r.drain()
+}
+
+// receiveRead takes a follower's request for the commit index.
+//
+// In a group of three it needs no round of heartbeats. The follower was in this term after its reads began, and this
+// leader still is. Any later leader needs one of the two, so it had committed nothing when those reads began.
+func (r *Replica) receiveRead(p *peer, m *wire.RaftMessage) {
+	if !r.leads() {
+		return
+	}
+	r.releaseNotice(p)
+	if len(r.cfg.Members) == 3 && m.GetTerm() == r.log.term && r.log.commit >= r.election.first.Index {
+		answer := &wire.RaftMessage{Type: int32(pb.MsgReadIndexResp), Term: r.log.term, Index: r.log.commit, Entries: m.GetEntries()}
+		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: answer}})
+		return
+	}
+	r.step(&pb.Message{Type: new(pb.MsgReadIndex), From: &p.id, To: &r.cfg.ID, Entries: entriesFromWire(m.GetEntries())})
 }
 
 func (q *reads) askAgain() { q.retryAt = q.now }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -63,6 +64,9 @@ type peer struct {
 	// Only on a leader: the ticks of the peer's last reply and of the last snapshot offered to it.
 	heardAt, offeredAt uint64
 	pace               pace
+	// Only on a leader: the last commit index that Raft had for the peer, and the notice of it, if that is held back.
+	toldCommit uint64
+	notice     *pb.Message
 }
 
 type envelope struct {
@@ -151,9 +155,9 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 }
 
 // Flush hands out messages and writes. It applies nothing.
-func (r *Replica) Flush(now time.Duration) {
+func (r *Replica) Flush(_ time.Duration) {
 	r.askForReads()
-	w := r.nextWrite(now)
+	w := r.nextWrite()
 	// A leader's appends leave before its own write starts, so that the syncs overlap.
 	for _, e := range r.outbox {
 		r.env.Send(e.to, e.message)
@@ -217,6 +221,13 @@ func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 func (r *Replica) send(p *peer, m *wire.ReplicaMessage) {
 	r.outbox = append(r.outbox, r.address(p, m))
 }
+
+// share returns this replica's part of a budget of the node.
+func (r *Replica) share(budget uint64) uint64 { return budget / uint64(max(r.cfg.Shards, 1)) }
+
+// shareOfMemory is a larger part, since load is skewed and few shards reach such a limit together.
+// With the default number of shards, a node that does so takes three times the budget.
+func (r *Replica) shareOfMemory(budget uint64) uint64 { return max(r.share(budget), budget/8) }
 
 // between returns a number from lo to hi, both included.
 func (r *Replica) between(lo, hi uint64) uint64 { return lo + r.random.Uint64N(hi-lo+1) }

@@ -105,8 +105,8 @@ func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 func (r *Replica) truncate() {
 	l := &r.log
 	covered := l.snapshot.GetIndex()
-	lowest := l.indexBefore(covered, max(minHeldBytes, 4*l.snapshot.GetBytes()))
-	through := l.indexBefore(covered, r.cfg.SnapshotFloor/8)
+	lowest := l.indexBefore(covered, max(r.shareOfMemory(minHeldBytes), 4*l.snapshot.GetBytes()))
+	through := l.indexBefore(covered, r.share(r.cfg.SnapshotFloor/8))
 	keepAfter := func(index uint64) {
 		if index >= lowest {
 			through = min(through, index)

@@ -34,32 +34,20 @@ func newTrio() *trio {
 }
 
 // run has member 1's door send a Forward at every tick, and returns who then leads.
-func (g *trio) run(d time.Duration, f *wire.Forward) (leader uint64) {
+func (g *trio) run(d time.Duration) (leader uint64) {
 	for range d / replica.TickInterval {
 		for _, m := range g {
-			m.ids++
-			f.Door, f.Number = 1, m.ids
-			m.Forward(m.now, 1, f)
 			m.sync(replica.TickInterval)
 		}
 	}
 	return g[0].Status().GetLeader()
 }
 
-func TestAShardThatWasGivenAwayStaysAwayUntilItsMemberWantsItBack(t *testing.T) {
+func TestAShardReturnsToItsPreferredLeader(t *testing.T) {
 	g := newTrio()
-	for _, step := range []struct {
-		lasting time.Duration
-		forward *wire.Forward
-		leader  uint64
-	}{
-		{2 * rebalanceEvery, &wire.Forward{}, 1},
-		{time.Second, &wire.Forward{Successors: []uint64{4, 3, 2}, Relieved: true}, 3},
-		{3 * rebalanceEvery, &wire.Forward{Relieved: true}, 3},
-		{rebalanceEvery + time.Second, &wire.Forward{}, 1},
-	} {
-		if got := g.run(step.lasting, step.forward); got != step.leader {
-			t.Fatalf("after %v of %v, member %d leads, want %d", step.lasting, step.forward, got, step.leader)
-		}
+	g.run(time.Second)
+	g[0].Replica().TransferLeadership(3)
+	if soon, later := g.run(time.Second), g.run(rebalanceEvery); soon != 3 || later != 1 {
+		t.Errorf("member %d leads, and then member %d", soon, later)
 	}
 }

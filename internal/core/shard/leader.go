@@ -31,7 +31,6 @@ type leader struct {
 	clock         leaseClock
 	began         time.Duration
 	rebalancedAt  time.Duration
-	commitTime    time.Duration // A moving average.
 	tickedAt, lag time.Duration
 	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
 
@@ -41,7 +40,8 @@ type leader struct {
 	renewals []request
 	claims   []request
 	declined declinedClaims
-	cutAt    time.Duration // When the latest entry was cut.
+	// cutAllowed lasts from AllowCut until all that waited is in entries.
+	cutAllowed bool
 	// The next entry is logged even if it is empty.
 	owesEntry    bool
 	checkedLives bool
@@ -60,7 +60,6 @@ type request struct {
 }
 
 type proposal struct {
-	cutAt    time.Duration
 	entry    *wire.Entry
 	data     []byte
 	requests []request // One for each of the entry's commands.
@@ -82,7 +81,6 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 	if link == nil {
 		return
 	}
-	l.handOver(f.GetSuccessors())
 	for i, cmd := range f.GetCommands() {
 		r := request{requestID{f.GetDoor(), f.GetIds()[i]}, link, cmd}
 		if _, resent := l.pending[r.requestID]; resent {
@@ -156,10 +154,11 @@ func (l *leader) waiting() batcher.Size {
 	return size
 }
 
-// propose is group commit. It waits for a time only while the doors are crowded.
+// propose is group commit.
 func (l *leader) propose() {
-	if l.unproposed == nil && l.mayCut() && !l.gathering() {
+	if l.unproposed == nil && l.mayCut() {
 		l.unproposed = l.cut()
+		l.cutAllowed = l.waiting().Items > 0
 	}
 	if p := l.unproposed; p != nil && l.replica.Propose(p.data) {
 		l.proposed, l.unproposed = append(l.proposed, p), nil
@@ -180,7 +179,7 @@ func (l *leader) cut() *proposal {
 	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
 	}
-	l.cutAt, l.owesEntry = l.now, false
+	l.owesEntry = false
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
 	l.dispatcher.StampAge(entry)
 	requests = l.appendExpiries(requests, entry.GetTimeMs())
@@ -188,7 +187,7 @@ func (l *leader) cut() *proposal {
 	for i, r := range requests {
 		entry.Commands[i] = r.command
 	}
-	return &proposal{l.now, entry, wire.EncodeEntry(entry), requests}
+	return &proposal{entry, wire.EncodeEntry(entry), requests}
 }
 
 // appendLives starts the term's first entry, so that no token is issued before a cold start is noticed.
@@ -261,7 +260,6 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 // applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
 func (l *leader) applyNext() {
 	p := l.proposed[0]
-	l.timeCommit(p)
 	l.clock.advance(l.now, p.entry.GetTimeMs())
 	l.proposed, l.entryTicks = slices.Delete(l.proposed, 0, 1), 0
 	if n := len(p.requests); n > 0 {

@@ -167,3 +167,9 @@ func TestASlowSyncIsReportedAsThrottlingAndAStuckLoopIsNot(t *testing.T) {
 		t.Fatalf("after the sync, the status says %q and the slot has %v", why, got)
 	}
 }
+
+// Advance lets every command into the log at once.
+func (l *lone) Advance(now time.Duration) bool {
+	l.AllowCut()
+	return l.Shard.Advance(now)
+}

@@ -25,8 +25,6 @@ type doorLink struct {
 	door, number uint64
 	echoMs       int64
 	reach        uint32
-	rest         time.Duration
-	relieved     bool
 	heardAt      time.Duration
 	shortage     *wire.Shortage
 
@@ -55,7 +53,6 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	}
 	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
 	link.reach, link.heardAt, link.shortage = f.GetReach(), l.now, f.GetShortage()
-	link.rest, link.relieved = time.Duration(f.GetRestUs())*time.Microsecond, f.GetRelieved()
 	return link
 }
 
@@ -111,7 +108,6 @@ func (l *leader) report() (more bool) {
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
-				CommitUs: uint32(l.recentCommitTime().Microseconds()),
 			})
 		}
 	}

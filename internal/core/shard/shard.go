@@ -53,6 +53,7 @@ func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now}
 	machine{s}.Restore(nil)
 	cfg.Replica.Shards = cfg.Genesis.GetShards()
+	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
 	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
 	return s
 }
@@ -96,13 +97,18 @@ func (s *Shard) Tick(now time.Duration) {
 	}
 }
 
+// Exchange is the quick first part of Advance: it hands out the messages and the write that the events
+// made possible, and applies nothing. A driver may call it first, so that those overlap the applies.
+func (s *Shard) Exchange(now time.Duration) {
+	s.now = now
+	s.dispatcher.SetTime(now)
+	s.propose()
+}
+
 // Advance does what the events since the last call made possible. It reports whether it should be
 // called again without waiting for another.
 func (s *Shard) Advance(now time.Duration) (more bool) {
-	s.now = now
-	s.dispatcher.SetTime(now)
-	// The next entry leaves before the last is applied, so that its syncs overlap the apply.
-	s.propose()
+	s.Exchange(now)
 	more = s.replica.Apply()
 	if !more && !s.copied {
 		s.Current() // So that a replica which waits at level 0 shows what it holds.

@@ -148,7 +148,7 @@ func TestALogOnAFullDiskGivesRoomBack(t *testing.T) {
 	disk := vfs.NewMem()
 	log := mustOpen(t, folderOn(disk))
 	defer log.Close()
-	const entries = 8
+	const entries = tailSegments - 1
 	for index := range uint64(entries) {
 		must(t, log.Write(appendWrite(0, index+1, make([]byte, smallLog.SegmentBytes))))
 	}
@@ -208,4 +208,18 @@ func BenchmarkLogAt50MBPerSecond(b *testing.B) {
 		b.ReportMetric(took[(len(took)-1)*rank/1000].Seconds()*1000, unit)
 	}
 	must(b, log.Close())
+}
+
+func TestTheShardsWithTheLongestTailsSaveSnapshotsOnceTheNodeIsOverItsBudget(t *testing.T) {
+	log := mustOpen(t, folderOn(vfs.NewMem()))
+	defer log.Close()
+	for shard, segments := range []uint64{2, 5, 3} {
+		if due, err := log.Tidy(false); err != nil || len(due) > 0 {
+			t.Fatalf("within the budget: %v, %v", due, err)
+		}
+		must(t, log.Write(appendWrite(uint32(shard), 1, make([]byte, segments*smallLog.SegmentBytes))))
+	}
+	if due, err := log.Tidy(false); err != nil || !slices.Equal(due, []uint32{1}) {
+		t.Errorf("over the budget: %v, %v", due, err)
+	}
 }

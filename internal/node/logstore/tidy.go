@@ -13,6 +13,9 @@ import (
 // So what tidying writes stays in proportion to what is logged.
 const slackSegments = 4
 
+// tailSegments is the budget of addLargestTails: 128 MiB, unless the disk is small.
+const tailSegments = 8
+
 // Tidy frees what it can. It returns the shards that should save a snapshot, to free more later. Call it about once a second.
 // If the disk is tight, the log gives up its slack and its spare files, and asks for snapshots sooner.
 func (l *Log) Tidy(tight bool) (snapshot []uint32, err error) {
@@ -24,6 +27,7 @@ func (l *Log) Tidy(tight bool) (snapshot []uint32, err error) {
 		if snapshot, err = l.releaseOldSegments(allowed, tight); err != nil {
 			return err
 		}
+		snapshot = l.addLargestTails(snapshot)
 		if tight {
 			allowed = 0
 		}
@@ -64,6 +68,26 @@ func (l *Log) releaseOldSegments(allowed int, tight bool) (snapshot []uint32, er
 		err = l.append(record)
 	}
 	return snapshot, err
+}
+
+// addLargestTails keeps the committed entries of all shards, which their replicas also hold in memory, within a budget
+// of the node. Entries up to half a shard's snapshot do not count, since saving one sooner would cost more than it frees.
+func (l *Log) addLargestTails(snapshot []uint32) []uint32 {
+	excess := make([]uint64, len(l.shards))
+	var total uint64
+	for i := range l.shards {
+		tail := l.shards[i].committedBytes()
+		if !slices.Contains(snapshot, uint32(i)) {
+			excess[i] = tail - min(tail, l.shards[i].state.GetSnapshot().GetBytes()/2)
+		}
+		total += excess[i]
+	}
+	for total > tailSegments*l.cfg.SegmentBytes {
+		largest := slices.Index(excess, slices.Max(excess))
+		snapshot, total = append(snapshot, uint32(largest)), total-excess[largest]
+		excess[largest] = 0
+	}
+	return snapshot
 }
 
 // dropUnneededSegments makes spares of the oldest segments. The index must be written before they are touched.

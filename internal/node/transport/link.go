@@ -54,13 +54,15 @@ type link struct {
 	lastBytes   int // Of the queue's last parcel.
 	// used is set by any message, and cleared when a ping falls due.
 	used atomic.Bool
+	// unflushed is set by a new parcel, and cleared by flush.
+	unflushed atomic.Bool
 }
 
 func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
 	return &link{peer: p, lane: lane, logger: logger, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 }
 
-// enqueue has add put one message of the given size into a waiting parcel.
+// enqueue has add put one message of the given size into a waiting parcel, which leaves at the next flush or sooner.
 func (l *link) enqueue(size int, add func(*wire.Parcel)) {
 	size += messageOverheadBytes
 	l.used.Store(true)
@@ -71,11 +73,17 @@ func (l *link) enqueue(size int, add func(*wire.Parcel)) {
 	}
 	if len(l.queue) == 0 || l.lastBytes+size > maxParcelBytes {
 		l.queue, l.lastBytes = append(l.queue, &wire.Parcel{}), 0
-		signal(l.wake)
+		l.unflushed.Store(true)
 	}
 	add(l.queue[len(l.queue)-1])
 	l.lastBytes += size
 	l.queuedBytes += size
+}
+
+func (l *link) flush() {
+	if l.unflushed.Load() && l.unflushed.Swap(false) {
+		signal(l.wake)
+	}
 }
 
 func (l *link) take() []*wire.Parcel {
@@ -88,7 +96,7 @@ func (l *link) take() []*wire.Parcel {
 
 // run keeps the link connected until ctx ends. It calls failed when a connection is lost, or an attempt meets silence.
 // An attempt that is refused says nothing about other connections, and their callers get the same refusal.
-func (l *link) run(ctx context.Context, failed func()) {
+func (l *link) run(ctx context.Context, failed func(broken bool)) {
 	wait, reported, lostAt := minRedialWait, "", time.Now()
 	for {
 		err := l.connect(ctx, func() {
@@ -103,8 +111,8 @@ func (l *link) run(ctx context.Context, failed func()) {
 		if wait == minRedialWait {
 			lostAt = time.Now()
 		}
-		if wait == minRedialWait || errors.Is(err, errSilent) {
-			failed()
+		if silent := errors.Is(err, errSilent); silent || wait == minRedialWait {
+			failed(!silent)
 		}
 		l.take() // What waited out a failure is stale.
 		// One line for each kind of failure, not for each attempt.
@@ -174,6 +182,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 		}
 		if !l.used.Load() {
 			l.enqueue(0, func(*wire.Parcel) {})
+			l.flush()
 		}
 		l.used.Store(false)
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// DialOptions come last, so they can replace the default of no TLS.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
+	// Lost, if set, is called when a working connection to a member is broken, as by the end of its process.
+	Lost func(member uint64)
 }
 
 // Transport is the sending side of one member. Its methods are safe for concurrent use.
@@ -75,11 +77,17 @@ func New(cfg Config) *Transport {
 		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
 		// The two lanes fail together, and one report of it is enough.
 		p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
-		t.wg.Go(func() { p.replica.run(ctx, func() {}) })
-		t.wg.Go(func() { p.door.run(ctx, p.calls.drop) })
+		t.wg.Go(func() { p.replica.run(ctx, func(broken bool) { t.lost(m.Id, broken) }) })
+		t.wg.Go(func() { p.door.run(ctx, func(bool) { p.calls.drop() }) })
 		t.peers[m.Id] = p
 	}
 	return t
+}
+
+func (t *Transport) lost(member uint64, broken bool) {
+	if broken && t.cfg.Lost != nil {
+		t.cfg.Lost(member)
+	}
 }
 
 func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
@@ -133,6 +141,14 @@ func (t *Transport) Forward(to uint64, f *wire.Forward) {
 func (t *Transport) Report(to uint64, r *wire.Report) {
 	if p := t.peers[to]; p != nil {
 		p.door.enqueue(r.SizeVT(), func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
+	}
+}
+
+// Flush sends what is queued, in one frame for each peer and lane unless it is large.
+func (t *Transport) Flush() {
+	for _, p := range t.peers {
+		p.replica.flush()
+		p.door.flush()
 	}
 }
 

@@ -93,6 +93,7 @@ func (f *far) connect(t testing.TB, options ...grpc.DialOption) *Transport {
 func (f *far) await(near *Transport, id uint64) {
 	for {
 		near.Forward(2, &wire.Forward{Ids: []uint64{id}})
+		near.Flush()
 		select {
 		case got := <-f.ids:
 			if got == id {
@@ -111,6 +112,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	for id := range uint64(count) {
 		near.Forward(2, &wire.Forward{Ids: []uint64{id + 1}})
 	}
+	near.Flush()
 	for want := uint64(1); want <= count; {
 		if got := <-f.ids; got == want {
 			want++
@@ -254,6 +256,7 @@ func BenchmarkOneWay(b *testing.B) {
 				for range burst {
 					near.Forward(2, &wire.Forward{Ids: []uint64{1}})
 				}
+				near.Flush()
 				for range burst {
 					<-f.ids
 				}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/pace"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -34,6 +35,8 @@ type server struct {
 	node     *node
 	door     *door.Door
 	doorLoop loop
+	pacer    pace.Pacer
+	paceLoop loop
 	hosts    []*host
 	streams  []*stream
 }
@@ -56,15 +59,15 @@ type host struct {
 
 // A loop advances a machine shortly after it gets events, so that several may share one advance.
 type loop struct {
-	due        bool
-	restsUntil time.Duration
-	advance    func()
+	due     bool
+	alarm   time.Duration
+	advance func()
 }
 
 func (s *server) wake(l *loop) {
 	if !l.due {
 		l.due = true
-		s.after(max(l.restsUntil-s.now, s.between(0, 100*us)), l.advance)
+		s.after(s.between(0, 100*us), l.advance)
 	}
 }
 
@@ -107,8 +110,15 @@ func (w *world) boot(n *node) {
 	s.door.Ballast = w.plan.ballast
 	s.doorLoop.advance = func() {
 		s.doorLoop.due = false
-		s.door.Advance(s.clock())
-		s.doorLoop.restsUntil = s.now + s.door.Rest()
+		wakeAt := s.door.Advance(s.clock())
+		if wakeAt != 0 {
+			s.reach("a door waits for its beat")
+		}
+		s.wakeBy(&s.doorLoop, wakeAt)
+	}
+	s.paceLoop.advance = func() {
+		s.paceLoop.due = false
+		s.paceEntries()
 	}
 	s.tick(&s.doorLoop, s.door.Tick)
 	for i, d := range n.disks {
@@ -129,6 +139,7 @@ func (s *server) startHost(g *group, d *disk) *host {
 		if h.shard.Advance(s.clock()) {
 			s.wake(&h.loop)
 		}
+		s.paceEntries()
 		h.inspect()
 	}
 	s.wake(&h.loop)
@@ -199,7 +210,27 @@ func (w *world) crash(n *node, losePower bool) {
 			stream.reset()
 		}
 	}
+	if !losePower {
+		w.resetConnections(n)
+	}
 	w.reviewOutage()
+}
+
+// resetConnections tells the other nodes that a process has died, as its kernel would.
+func (w *world) resetConnections(dead *node) {
+	for _, n := range w.nodes {
+		s := n.server
+		if s == nil || w.net.cuts[[2]uint64{dead.id, n.id}] > 0 {
+			continue
+		}
+		s.after(w.latency(), func() {
+			for _, h := range s.hosts {
+				if h != nil {
+					h.shard.Replica().PeerLost(dead.id)
+				}
+			}
+		})
+	}
 }
 
 func (h *host) interrupt() {
@@ -221,9 +252,6 @@ func (h *host) interrupt() {
 
 // Forward implements door.Env.
 func (s *server) Forward(to uint64, f *wire.Forward) {
-	if len(f.GetSuccessors()) > 0 {
-		s.reach("a slow member gives a shard away")
-	}
 	data, from := s.encode(f), s.node.id
 	s.send(from, to, func(peer *server) {
 		f := decode[wire.Forward](s.world, data)

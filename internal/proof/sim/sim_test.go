@@ -84,7 +84,7 @@ func TestNarrowConditions(t *testing.T) {
 		{"damaged files beside an operator who removes and mends", "quarantined run replaced", func(p *plan) {
 			p.faults, p.faultGap, p.curated = only("damaged file"), 500*ms, true
 		}},
-		{"crowded doors, and a slow member that leads several shards", "a slow member gives a shard away", func(p *plan) {
+		{"crowded doors, and a slow member that leads several shards", "an entry waits for its beat", func(p *plan) {
 			p.ballast, p.lag, p.ingestGap = 10_000, 40*ms, 100*ms
 			p.genesis.Shards = 2 * uint32(len(p.genesis.GetMembers()))
 			for i := range p.genesis.GetShards() {

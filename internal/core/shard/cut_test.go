@@ -7,20 +7,15 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 )
 
-func TestAnEntryLeavesEarlyOnceHalfAsMuchWaitsAsIsInFlight(t *testing.T) {
+func TestSmallEntriesOverlapAndABacklogGoesOneAtATime(t *testing.T) {
 	for _, c := range []struct {
-		sync     time.Duration
 		arrivals []int
 		want     int
 	}{
-		{0, []int{1, 1, 1, 1}, 3},
-		{0, []int{10, 4}, 1},
-		{0, []int{10, 4, 1}, 2},
-		{0, []int{10, entryLimit.Items}, 1},
-		{slowSync, []int{1, 1, 100}, 1},
+		{[]int{10, 1, 1, 1}, 4},
+		{[]int{10, entryLimit.Items}, 1},
 	} {
 		l, _ := newLone(t, 0)
-		l.await(t, l.send(beginIngest("t")), c.sync)
 		for _, n := range c.arrivals {
 			for range n {
 				l.send(beginIngest("t"))
@@ -28,12 +23,24 @@ func TestAnEntryLeavesEarlyOnceHalfAsMuchWaitsAsIsInFlight(t *testing.T) {
 			l.Advance(l.now)
 		}
 		if got := l.Replica().Uncommitted(); got != c.want {
-			t.Errorf("syncs of %v, and commands in groups of %v: %d entries are in flight, want %d", c.sync, c.arrivals, got, c.want)
+			t.Errorf("commands in groups of %v: %d entries are in flight, want %d", c.arrivals, got, c.want)
 		}
 	}
 }
 
-// Garbage and leases allow for the clock being MaxClockLeadMs past their entry when it is applied, and no more.
+func TestCommandsWaitUntilACutIsAllowed(t *testing.T) {
+	l, _ := newLone(t, 0)
+	for round := range 2 {
+		l.send(beginIngest("t"))
+		l.Shard.Advance(l.now)
+		if waiting, inFlight := l.Commands(); waiting != 1 || inFlight != round {
+			t.Fatalf("%d commands wait and %d are in flight", waiting, inFlight)
+		}
+		l.AllowCut()
+		l.Exchange(l.now)
+	}
+}
+
 func TestAStallCountsFromTheFirstEntryThatWaited(t *testing.T) {
 	l, _ := newLone(t, 0) // With no lease open, no tick reads the clock meanwhile.
 	l.send(beginIngest("absent"))

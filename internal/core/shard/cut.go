@@ -1,0 +1,48 @@
+package shard
+
+import "github.com/quarrystone/tamp/internal/core/batcher"
+
+// A leader does not choose when to cut an entry. Its driver lets all the shards of a node cut at the same
+// moment, so that their entries share one sync and one frame to each peer. Package pace has the rule.
+
+// Commands counts a leader's commands: those that wait for AllowCut, and those that have had it and are not yet applied.
+func (s *Shard) Commands() (waiting, inFlight int) {
+	l := s.leader
+	if l == nil {
+		return 0, 0
+	}
+	for _, p := range l.proposed {
+		inFlight += len(p.requests)
+	}
+	if l.cutAllowed {
+		return 0, inFlight + l.waiting().Items
+	}
+	return l.waiting().Items, inFlight
+}
+
+// AllowCut lets a leader log the commands that wait, at the next Exchange or Advance.
+func (s *Shard) AllowCut() {
+	if s.leader != nil {
+		s.leader.cutAllowed = true
+	}
+}
+
+// mayCut reports whether an entry should leave now. Any number of small ones may be in flight. A backlog goes one
+// entry at a time, so that what comes later and deserves a turn has less in front of it.
+func (l *leader) mayCut() bool {
+	waiting := l.waiting()
+	uncommitted := l.replica.Uncommitted()
+	if waiting.Items == 0 {
+		// The leader's own business, such as keeping the clock going, needs no permission and is in no hurry.
+		l.cutAllowed = false
+		return uncommitted == 0
+	}
+	if !l.cutAllowed || uncommitted == 0 {
+		return l.cutAllowed
+	}
+	all := waiting
+	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
+		all = batcher.Size{Items: all.Items + len(p.requests), Bytes: all.Bytes + len(p.data)}
+	}
+	return !all.Reaches(entryLimit)
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// All in ticks.
+const (
+	// A replica that has missed this many has its heartbeats repeated, well before its peers would give up on it.
+	repeatEveryTicks = 4
+	// After this many it may be stuck. The group still has time to replace it within a failover's 2 s.
+	maxRepeatedTicks = 56
+	// An older heartbeat means that the replica has stopped sending them, and not that it is busy.
+	freshTicks = 3
+)
+
+// A heartbeatRepeater repeats a replica's last heartbeats, or its replies to them, while the replica waits for a turn or
+// has a long one. On a starved machine a full entry takes longer than an election timeout, and a new leader would be
+// slower still, since every door resends to it. To Raft a repeat is only a duplicate, such as any network may make.
+type heartbeatRepeater struct {
+	send func(to uint64, m *wire.ReplicaMessage)
+
+	mu sync.Mutex
+	// taken counts the ticks that the replica has taken, and missed those of the node since the last of them.
+	taken, missed uint64
+	last          map[uint64]heartbeat
+}
+
+type heartbeat struct {
+	message *wire.ReplicaMessage
+	tick    uint64
+}
+
+func newHeartbeatRepeater(send func(to uint64, m *wire.ReplicaMessage)) *heartbeatRepeater {
+	return &heartbeatRepeater{send: send, last: map[uint64]heartbeat{}}
+}
+
+// note sees every message that the replica sends.
+func (r *heartbeatRepeater) note(to uint64, m *wire.ReplicaMessage) {
+	beats := replica.IsHeartbeat(m)
+	if !beats && m.GetResign() == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if beats {
+		r.last[to] = heartbeat{m, r.taken}
+	} else {
+		delete(r.last, to)
+	}
+}
+
+// tickTaken says that the replica has had a tick.
+func (r *heartbeatRepeater) tickTaken() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.taken, r.missed = r.taken+1, 0
+}
+
+// tick is called at each of the node's ticks. It reports whether it sent anything.
+func (r *heartbeatRepeater) tick() (sent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed++
+	if r.missed%repeatEveryTicks != 0 || r.missed > maxRepeatedTicks {
+		return false
+	}
+	for to, beat := range r.last {
+		if r.taken-beat.tick <= freshTicks {
+			r.send(to, beat.message)
+			sent = true
+		}
+	}
+	return sent
+}
