@@ -150,10 +150,13 @@ func (k *keeper) stillRuns(ctx context.Context, id ID) (runs bool, err error) {
 	return catalog.RunningBackup(v.Backups).GetNumber() == id.Number, nil
 }
 
+// While a backup runs, a shard looks this often for the part that it saved. A store that was rolled back may have lost it.
+const recheckPartEvery = 10 * time.Second
+
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
-	if hold == nil || hold.Number == k.saved && k.since(k.savedAt) < tidyEvery {
+	if hold == nil || hold.Number == k.saved && k.since(k.savedAt) < recheckPartEvery {
 		return nil
 	}
 	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {
