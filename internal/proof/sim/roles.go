@@ -192,7 +192,7 @@ func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 		h.reach("job without outputs")
 	} else {
 		request.Runs = []*tampv1.Run{u.run(rows)}
-		u.lost = h.misbehaves() && h.oneIn(6)
+		u.lost = h.misbehaves() && h.oneIn(6) || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
 	}
 	u.put(func() {
 		h.commit(request, func(kind tampv1.VerdictKind) {
@@ -244,5 +244,5 @@ func (c *client) list(name string) {
 	case 3:
 		list.MinKey, list.MaxKey = c.key(), c.key()
 	}
-	c.read(&check.Read{Request: &check.Read_List{List: list}}, func(*check.Read) {})
+	c.read(&check.Read{Request: &check.Read_List{List: list}}, c.noteLostOutputs)
 }

@@ -91,6 +91,20 @@ func TestNarrowConditions(t *testing.T) {
 				p.tables = append(p.tables, &tampv1.TableSpec{Name: fmt.Sprint("more", i), Format: "rows", Policy: &tampv1.Policy{FanIn: 3, QuietMs: 300}})
 			}
 		}},
+		{"rising keys, and outputs that were never stored", "missing output moved", func(p *plan) {
+			p.faults, p.faultsFor, p.idleOperator, p.curated, p.replacing, p.losingOutputs = nil, 6*time.Second, true, false, false, true
+			p.keyShape, p.writers, p.ingestGap, p.calmFor = keyShape{keys: 200, span: 3, maxRows: 4, rising: true}, 2, 200*ms, 0
+			for _, table := range p.tables {
+				table.Policy = &tampv1.Policy{FanIn: 2, QuietMs: 300, TargetFileBytes: 4 * rowBytes}
+			}
+		}},
+		{"purges that leave overlapping runs behind", "checked: moved files", func(p *plan) {
+			p.faults, p.faultsFor, p.idleOperator, p.cutting, p.calmFor = nil, 5*time.Second, true, true, 0
+			p.keyShape, p.writers, p.ingestGap = keyShape{keys: 100, span: 8, maxRows: 4}, 2, 200*ms
+			for _, table := range p.tables {
+				table.MergeRule, table.Policy = 0, &tampv1.Policy{FanIn: 20, QuietMs: 1500, PurgeMs: 1000, TargetFileBytes: 4 * rowBytes}
+			}
+		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
 		}},

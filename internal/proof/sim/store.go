@@ -43,6 +43,8 @@ type object struct {
 	rows []*check.Row
 	// A damaged object cannot be read. A poison one kills the worker of any but a narrow job.
 	damaged, poison bool
+	// listedAt is where a listing last showed an object that is lost.
+	listedAt uint64
 }
 
 func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
@@ -72,6 +74,20 @@ func (s *store) protectInputs(lease *tampv1.Lease) {
 	for _, run := range lease.GetJob().GetInputs() {
 		for _, f := range run.GetFiles() {
 			s.sole[f.GetPath()] = len(s.lost) > 0
+		}
+	}
+}
+
+// noteLostOutputs counts the runs that move while their files are missing. Their job's inputs must still stay.
+func (w *world) noteLostOutputs(listing *check.Read) {
+	for _, run := range listing.GetRuns() {
+		for _, f := range run.GetFiles() {
+			if o := w.store.lost[f.GetPath()]; o != nil {
+				if run.GetPosition() < o.listedAt {
+					w.reach("missing output moved")
+				}
+				o.listedAt = run.GetPosition()
+			}
 		}
 	}
 }

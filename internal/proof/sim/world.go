@@ -248,6 +248,8 @@ type plan struct {
 	blocks bool
 	// In a replacing run, a writer replaces cells that it has read.
 	replacing bool
+	// If set, many outputs that commit were never stored.
+	losingOutputs bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
 	calmFor time.Duration
 
@@ -291,6 +293,7 @@ func (w *world) drawPlan() *plan {
 	if inParts {
 		// Parts are many, and a lone slot would take minutes over them.
 		p.keyShape, p.slots = w.drawKeyShape(), p.slots+2
+		p.losingOutputs = p.keyShape.rising && w.oneIn(2)
 	}
 	for i := range int(shape.shards) + w.IntN(3) {
 		p.tables = append(p.tables, &tampv1.TableSpec{
