@@ -54,7 +54,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 {
 		t.Fatalf("the report is %+v", r)
 	}
-	for _, kind := range []string{"jobs", "rows", "deletes", "listings", "producer steps", "stored objects", "linearized calls"} {
+	for _, kind := range []string{"jobs", "rows", "deletes", "listings", "producer steps", "stored objects", "linearized calls", "parts of merges", "settled cells"} {
 		if r.Checked[kind] == 0 {
 			t.Errorf("no %s were checked: %v", kind, r.Checked)
 		}

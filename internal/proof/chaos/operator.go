@@ -58,7 +58,7 @@ func (r *run) alter(ctx context.Context, request *tampv1.AlterTableRequest) erro
 	})
 }
 
-// curate mostly writes, and now and then drops a cell or forces a merge.
+// curate mostly writes, and now and then drops a cell, replaces one or forces a merge.
 func (t *sideTable) curate(ctx context.Context) error {
 	window := t.random.Int64N(2)
 	cell := &tampv1.Cells{MinWindow: &window, MaxWindow: &window}
@@ -67,8 +67,36 @@ func (t *sideTable) curate(ctx context.Context) error {
 		return t.alter(ctx, &tampv1.AlterTableRequest{Table: t.spec.GetName(), Drop: cell})
 	case 1:
 		return t.alter(ctx, &tampv1.AlterTableRequest{Table: t.spec.GetName(), Merge: cell})
+	case 2, 3:
+		return t.replaceCell(ctx, cell)
 	}
 	return t.writeSmall(ctx)
+}
+
+// replaceCell writes between its read and its commit half of the time, which is a conflict if it hits that cell.
+func (t *sideTable) replaceCell(ctx context.Context, cell *tampv1.Cells) error {
+	request := &tampv1.ListFilesRequest{Table: t.spec.GetName(), MinWindow: cell.MinWindow, MaxWindow: cell.MaxWindow}
+	listing, err := reader{run: t.run, client: t.operator}.listThen(ctx, request, nil)
+	if err == nil && t.random.IntN(2) == 0 {
+		err = t.writeSmall(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	ingest, err := t.operator.BeginIngest(ctx, t.spec.GetName())
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest), t.smallRows())
+	if err != nil {
+		return err
+	}
+	_, err = ingest.ReplaceCells(ctx, client.CellsRead(listing.GetTable(), cell, listing.GetRuns()), &tampv1.Run{Window: cell.GetMinWindow(), Files: files})
+	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_CONFLICT) {
+		return nil // The checker judges whether it had a cause.
+	}
+	return err
 }
 
 // writeRetained writes to windows on both sides of the cutoff, and sets the retention whenever it is not running.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,10 @@ func (r *run) settle(ctx context.Context) error {
 		return err
 	}
 	r.facts.Drained = time.Duration(r.history.now())
-	r.sayf("the backlog is drained; reading every row")
+	r.sayf("the backlog is drained; waiting until no table changes")
+	if err := r.awaitRest(ctx); err != nil {
+		return err
+	}
 	var live map[string]bool
 	err := await(ctx, settleTime, time.Second, 3, "tables unreadable", func(ctx context.Context) (err error) {
 		live, err = r.scanTables(ctx)
@@ -102,12 +106,43 @@ func (r *run) backlogLeft(ctx context.Context) error {
 	return r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetBacklogRuns()+t.GetJobs() > 0 })
 }
 
+// awaitRest returns once no table has changed for longer than anything waits before it merges.
+func (r *run) awaitRest(ctx context.Context) error {
+	const longestWait = max(quietMs, purgeMs)*time.Millisecond + 1500*time.Millisecond
+	versions, changedAt := map[uint64]uint64{}, time.Now()
+	return await(ctx, settleTime, 250*time.Millisecond, 14, "no rest", func(ctx context.Context) error {
+		err := cmp.Or(r.backlogLeft(ctx), r.anyTable(ctx, func(t *tampv1.Table) bool {
+			last := versions[t.GetId()]
+			versions[t.GetId()] = t.GetVersion()
+			return last != t.GetVersion()
+		}))
+		if err != nil {
+			changedAt = time.Now()
+		} else if time.Since(changedAt) < longestWait {
+			err = errors.New("a table changed a moment ago")
+		}
+		return err
+	})
+}
+
+// checkPurged is for a listing that was taken at rest.
+func checkPurged(listing *tampv1.Listing) error {
+	for _, run := range listing.GetRuns() {
+		for _, file := range run.GetFiles() {
+			if file.GetTombstones() > 0 && listing.GetTable().GetSpec().GetPolicy().GetPurgeMs() == purgeMs {
+				return found(14, "tombstones left", "%s has %d, after the purge period", file.GetPath(), file.GetTombstones())
+			}
+		}
+	}
+	return nil
+}
+
 // anyTable fails if one of the run's tables is amiss.
 func (r *run) anyTable(ctx context.Context, amiss func(*tampv1.Table) bool) error {
 	tables, err := r.operator.ListTables(ctx, r.plan.Name)
 	for _, t := range tables {
 		if amiss(t) {
-			return fmt.Errorf("%s has a backlog of %d runs, %d jobs, and %d replaced files of which %d are held",
+			err = fmt.Errorf("%s has a backlog of %d runs, %d jobs, and %d replaced files of which %d are held",
 				t.GetSpec().GetName(), t.GetBacklogRuns(), t.GetJobs(), t.GetGarbageFiles(), t.GetHeldFiles())
 		}
 	}
@@ -136,7 +171,7 @@ func (r *run) scanTables(ctx context.Context) (map[string]bool, error) {
 				}
 				if errors.Is(err, fs.ErrNotExist) {
 					return found(11, "live file missing", "%v", err)
-				} else if err != nil {
+				} else if err = cmp.Or(err, checkPurged(listing)); err != nil {
 					return err
 				}
 				mu.Lock()
@@ -198,6 +233,6 @@ func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) erro
 	if len(spare) > 0 {
 		return fmt.Errorf("the store has %s, and %d more objects that are not live", spare[0], len(spare)-1)
 	}
-	r.history.answered(sent, &check.Event{What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: stored}}})
+	r.history.answered(sent, &check.Event{What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: stored, Settled: true, Cutting: true}}})
 	return nil
 }

@@ -21,7 +21,7 @@ import (
 
 // Side tables stand beside those of the main load. The lab's own process writes them, and each shows one thing.
 const (
-	// Their rows are removed: by retention, by dropping cells, and by dropping the table.
+	// Their rows are removed: by retention, by dropping and replacing cells, and by dropping the table.
 	retainedTable = "retained"
 	curatedTable  = "curated"
 	droppedTable  = "dropped"
@@ -36,6 +36,8 @@ const (
 	failingTable  = "failing"
 	failingTables = 8
 
+	// The table of parts purges its tombstones within this time.
+	purgeMs = 5000
 	// largeValueBytes makes a file of three rows larger than the 8 MiB above which uploads go in parts.
 	largeValueBytes = 3 << 20
 )
@@ -78,7 +80,8 @@ func (r *run) planSideTables() {
 	parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, parquetOptions()
 	parquet.Policy.TargetFileBytes = 32 << 10
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
-	add(partsTable, 2*often, (*sideTable).writeWide).spec.Policy.FullRunBytes = 24 << 10
+	parts := add(partsTable, 2*often, (*sideTable).writeWide).spec.Policy
+	parts.FullRunBytes, parts.PurgeMs = 24<<10, purgeMs
 	damaged := add(damagedTable, 2*often, (*sideTable).writeDamaged)
 	damaged.originals, damaged.finish = map[string][]byte{}, (*sideTable).mendDamage
 	for i := range failingTables {
