@@ -108,7 +108,7 @@ func (r *run) backlogLeft(ctx context.Context) error {
 
 // awaitRest returns once no table has changed for longer than anything waits before it merges.
 func (r *run) awaitRest(ctx context.Context) error {
-	const longestWait = max(quietMs, purgeMs)*time.Millisecond + 1500*time.Millisecond
+	longestWait := millis(max(quietMs, purgeMs) + 1500)
 	versions, changedAt := map[uint64]uint64{}, time.Now()
 	return await(ctx, settleTime, 250*time.Millisecond, 14, "no rest", func(ctx context.Context) error {
 		err := cmp.Or(r.backlogLeft(ctx), r.anyTable(ctx, func(t *tampv1.Table) bool {

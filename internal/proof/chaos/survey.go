@@ -28,6 +28,13 @@ type survey struct {
 	attempts map[token]*attempt
 	listings []span
 	verdicts map[string]int
+	// badMerges holds the merges of which a part failed.
+	badMerges map[mergeID]bool
+}
+
+type mergeID struct {
+	table string
+	id    uint64
 }
 
 type token struct {
@@ -49,6 +56,8 @@ type period struct {
 type attempt struct {
 	token
 	worker, table string
+	// merge is 0 unless the job is a part of one.
+	merge uint64
 	// granted is a little before the worker read the grant.
 	granted time.Duration
 	// commit runs from the result's first send to its first verdict. It is zero if there was none.
@@ -59,7 +68,9 @@ type attempt struct {
 	lostEvent int
 }
 
-func newSurvey() *survey { return &survey{attempts: map[token]*attempt{}, verdicts: map[string]int{}} }
+func newSurvey() *survey {
+	return &survey{attempts: map[token]*attempt{}, verdicts: map[string]int{}, badMerges: map[mergeID]bool{}}
+}
 
 func (s *survey) add(e *check.Event) {
 	s.events++
@@ -78,7 +89,7 @@ func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *
 	t := cmp.Or(answer.GetLease().GetToken(), call.GetCommit().GetToken(), call.GetRenew().GetToken(), call.GetRelease().GetToken())
 	key, verdict := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}, answer.GetVerdict().GetKind()
 	if answer.GetLease().GetJob() != nil {
-		s.attempts[key] = &attempt{token: key, worker: client, table: answer.GetLease().GetTable().GetName(), granted: max(at.from, at.to-wakeUp)}
+		s.attempts[key] = &attempt{token: key, worker: client, merge: answer.GetLease().GetJob().GetMerge(), table: answer.GetLease().GetTable().GetName(), granted: max(at.from, at.to-wakeUp)}
 	}
 	if call.GetCommit() != nil && answer.GetVerdict() != nil {
 		s.verdicts[strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_KIND_"))]++
@@ -86,6 +97,9 @@ func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *
 	a := s.attempts[key]
 	if a == nil {
 		return
+	}
+	if cause := call.GetRelease().GetCause(); a.merge != 0 && (cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT || cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED) {
+		s.badMerges[mergeID{a.table, a.merge}] = true
 	}
 	a.released = a.released || call.GetRelease() != nil && a.lost == 0
 	if call.GetCommit() != nil && answer != nil && a.commit.to == 0 {
@@ -117,8 +131,9 @@ func (s *survey) faultedItself(a *attempt) bool {
 // In an outage a worker may be cut off from every node that serves.
 func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 	for _, a := range slices.SortedFunc(maps.Values(s.attempts), func(a, b *attempt) int { return cmp.Compare(a.lostEvent, b.lostEvent) }) {
-		// An operator ends these tables' jobs, and the checker knows when.
-		if a.lost == 0 || isOf(a.table, retainedTable, curatedTable, droppedTable) || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
+		// An operator ends these tables' jobs, and a quarantined part ends its merge. The checker knows when.
+		endedByOthers := isOf(a.table, retainedTable, curatedTable, droppedTable) || s.badMerges[mergeID{a.table, a.merge}]
+		if a.lost == 0 || endedByOthers || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
 			continue
 		}
 		text := fmt.Sprintf("%s was running, yet lost the lease that it got after %v by %v", a.worker, a.granted, a.lost)
