@@ -144,7 +144,7 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 
 // batchesOf cuts the table's runs into commits, in order. A table with no runs has one batch, which records the restore.
 func batchesOf(image *catalog.Image) [][]*tampv1.Run {
-	batches := make([][]*tampv1.Run, 1)
+	batches := [][]*tampv1.Run{nil}
 	var files, metadata int
 	var bytes uint64
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {

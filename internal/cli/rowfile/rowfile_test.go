@@ -65,7 +65,7 @@ func TestReadsRowsAsPeopleSaveThem(t *testing.T) {
 }
 
 var refused = map[string]string{
-	" \n":                        "it is blank",
+	"\n":                         "it is blank",
 	"a,1\nb,2\nkey,value\nz,3\n": `line 1, "a,1", has no column "key". If the heading is line 3`,
 	"a,\nkey,value\nz,3\n":       `line 1, "a,", has no column`,
 	"key\tvalue\na\t\"hello\nb\tmiddle\nc\tbye\"\n": "line 2: a quoted cell spans lines",

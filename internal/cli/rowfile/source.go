@@ -56,7 +56,7 @@ func newSource(r io.Reader) (s *source, head []byte, err error) {
 
 func peek(r *bufio.Reader, n int) ([]byte, error) {
 	data, err := r.Peek(n)
-	if err == io.EOF { //nolint:errorlint // A reader's own end is never wrapped.
+	if err == io.EOF {
 		err = nil
 	}
 	return data, err

@@ -15,7 +15,7 @@ func (s *Service) worstWithin(ctx context.Context, prefix string) []*tampv1.Tabl
 	ctx, cancel := context.WithTimeout(ctx, memberPatience)
 	defer cancel()
 	var worst []*tampv1.Table
-	keep := func(part *tampv1.ListTablesResponse) error {
+	keep := func(part *tampv1.ListTablesResponse) error { //nolint:unparam // A read needs this signature.
 		worst = append(worst, slices.DeleteFunc(part.Tables, func(t *tampv1.Table) bool { return t.BacklogRuns == 0 })...)
 		slices.SortFunc(worst, func(a, b *tampv1.Table) int {
 			return cmp.Or(cmp.Compare(b.BacklogRuns, a.BacklogRuns), cmp.Compare(a.Id, b.Id))

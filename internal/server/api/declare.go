@@ -10,9 +10,6 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// untypedColumn is the type of a column that has had only nulls. A writer may give it a real one.
-const untypedColumn = "INT32/NULL"
-
 // mayAlter lets an admin make any change, and a writer only declare new columns of a Parquet table,
 // without which it could not append them. The request names the revision that was judged here.
 func (s *Service) mayAlter(ctx context.Context, req *tampv1.AlterTableRequest) error {
