@@ -42,6 +42,8 @@ type Config struct {
 	// MemoryBytes is the budget that jobs share for their buffers and pages. A job waits until its part is free.
 	// The default is half of the least of the machine's memory, the cgroup's and the process's own limit.
 	MemoryBytes uint64
+	// Grace is how long running jobs may go on once Run's context has ended. The default is to hand them back at once.
+	Grace time.Duration
 	// Name tells this worker from all others, in status and in reports of bad files.
 	// The default is the host's name, the process id and a random suffix.
 	Name string
@@ -61,8 +63,8 @@ type worker struct {
 	memory        *memory
 }
 
-// Run takes and runs jobs until ctx ends. Then it declines its polls, hands running jobs back, waits a few
-// seconds at most for the verdicts of finished ones, and returns nil. It rides out any outage of the cluster
+// Run takes and runs jobs until ctx ends. Then it declines its polls, hands back the jobs that are still running
+// after the grace period, waits a few seconds at most for the verdicts of finished ones, and returns nil. It rides out any outage of the cluster
 // or the store. It returns an error if the cluster refuses its polls, or if the client is closed.
 func Run(ctx context.Context, c *client.Client, config Config) error {
 	if len(config.Mergers) == 0 {
@@ -85,15 +87,17 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	working, interrupt := context.WithCancel(context.WithoutCancel(ctx))
+	defer interrupt()
 	var serving sync.WaitGroup
 	slots := make([]*client.Slot, poll.GetSlots())
 	for i := range slots {
 		slots[i] = c.NewSlot(poll, w.judged)
-		serving.Go(func() { stop(w.serve(running, slots[i])) })
+		serving.Go(func() { stop(w.serve(running, working, slots[i])) })
 	}
 	<-running.Done()
 	failed := ctx.Err() == nil
-	w.shutDown(&serving, slots)
+	w.shutDown(&serving, interrupt, slots)
 	if failed {
 		return fmt.Errorf("the worker cannot poll: %w", context.Cause(running))
 	}
@@ -105,16 +109,29 @@ func defaultName() string {
 	return fmt.Sprintf("%.64s-%d-%04x", host, os.Getpid(), rand.N(1<<16))
 }
 
-// serve runs one slot until a poll fails.
-func (w *worker) serve(ctx context.Context, slot *client.Slot) error {
+// serve runs one slot until a poll fails, or running ends. An attempt that has begun lasts until working ends.
+func (w *worker) serve(running, working context.Context, slot *client.Slot) error {
 	// With a context of its own, a slot shares no lock with the others for each job.
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(working)
 	defer cancel()
+	var busy atomic.Bool
+	stopIfIdle := func() {
+		if running.Err() != nil && !busy.Load() {
+			cancel()
+		}
+	}
+	defer context.AfterFunc(running, stopIfIdle)()
+	stopIfIdle()
 	lease, err := slot.Next(ctx)
 	for err == nil {
+		busy.Store(true)
 		result, failure := w.attempt(lease)
 		if failure != nil {
 			w.giveUp(slot, lease, failure)
+		}
+		busy.Store(false)
+		stopIfIdle()
+		if failure != nil {
 			w.gate.wait(ctx)
 			lease, err = slot.Next(ctx)
 			continue
@@ -191,12 +208,17 @@ func (w *worker) warn(message string, lease *client.Lease, err error) {
 	w.Logger.Warn(message, "table", lease.GetTable().GetName(), "job", lease.GetJob().GetId(), "attempt", lease.GetJob().GetAttempt(), "cause", err)
 }
 
-func (w *worker) shutDown(serving *sync.WaitGroup, slots []*client.Slot) {
+func (w *worker) shutDown(serving *sync.WaitGroup, interrupt func(), slots []*client.Slot) {
 	returned := make(chan struct{})
 	go func() {
 		serving.Wait()
 		close(returned)
 	}()
+	select {
+	case <-returned:
+	case <-time.After(w.Grace):
+	}
+	interrupt()
 	select {
 	case <-returned:
 	case <-time.After(mergerGrace):

@@ -94,16 +94,17 @@ type rig struct {
 
 // script runs a worker on a fake clock, against one scripted node.
 func script(t *testing.T, slots int, s worker.Store, merge worker.MergerFunc, test func(*testing.T, rig)) {
+	scriptWith(t, worker.Config{Store: s, Slots: slots}, merge, test)
+}
+
+func scriptWith(t *testing.T, config worker.Config, merge worker.MergerFunc, test func(*testing.T, rig)) {
+	config.Mergers, config.Logger = map[string]worker.Merger{"text": merge}, slog.New(slog.DiscardHandler)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := scripted.New(t, 1)
 		c := cluster.Client()
 		ctx, stop := context.WithCancel(t.Context())
 		done := make(chan error, 1)
-		go func() {
-			done <- worker.Run(ctx, c, worker.Config{
-				Mergers: map[string]worker.Merger{"text": merge}, Store: s, Slots: slots, Logger: slog.New(slog.DiscardHandler),
-			})
-		}()
+		go func() { done <- worker.Run(ctx, c, config) }()
 		wait := sync.OnceValue(func() error { return <-done })
 		defer func() {
 			stop()

@@ -128,7 +128,7 @@ func (j *job) rewrite(in *input, before need) (after need, _ error) {
 		return need{}, err
 	}
 	defer release()
-	p, err := newPass(j.ctx, in.schema, j.options.SortBy, [][]*input{{in}})
+	p, err := j.newPass(j.ctx, in.schema, [][]*input{{in}})
 	if err != nil {
 		return need{}, err
 	}

@@ -49,7 +49,7 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 	if err != nil {
 		return worker.Result{}, err
 	}
-	p, err := newPass(ctx, s, c.options.SortBy, j.runs)
+	p, err := c.newPass(ctx, s, j.runs)
 	if err != nil {
 		return worker.Result{}, err
 	}
@@ -66,7 +66,21 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 	if j.audited {
 		audits.Passed(kind)
 	}
-	return worker.Result{Files: j.outputs}, nil
+	return worker.Result{Files: j.outputs, Drops: j.drops(p)}, nil
+}
+
+func (j *job) drops(p *pass) *tampv1.Drops {
+	drops := &tampv1.Drops{Overwritten: p.dropped, ColumnDigest: p.droppedDigest}
+	// A pass takes only column digests, and those have accounted for every row.
+	if j.keepRowDigests && p.dropped > 0 {
+		for _, in := range j.inputs {
+			drops.Digest += in.declared.GetDigest()
+		}
+		for _, file := range j.outputs {
+			drops.Digest -= file.GetDigest()
+		}
+	}
+	return drops
 }
 
 func (j *job) open(runs [][]format.Input) error {
@@ -96,6 +110,9 @@ func (j *job) open(runs [][]format.Input) error {
 // admit fails unless a file can be merged with the table's columns and with the inputs before it.
 func (j *job) admit(in *input) error {
 	if _, err := in.sortColumns(j.options.SortBy); err != nil {
+		return err
+	}
+	if _, err := in.versionColumn(j.options.Version); err != nil {
 		return err
 	}
 	declared, err := in.declaration()
@@ -195,7 +212,7 @@ func (j *job) readBack(data *io.SectionReader, file *tampv1.File) error {
 // summarize reads all of a file, checks its order, and returns its rows, keys and column digest.
 func (c *codec) summarize(ctx context.Context, in *input, progress func()) (*tampv1.File, error) {
 	alone := *in
-	p, err := newPass(ctx, in.schema, c.options.SortBy, [][]*input{{&alone}})
+	p, err := c.newPass(ctx, in.schema, [][]*input{{&alone}})
 	if err != nil {
 		return nil, err
 	}

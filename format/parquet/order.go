@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	footer "github.com/parquet-go/parquet-go/format"
@@ -21,6 +22,9 @@ type keyBuffer struct {
 	unread  int64
 	later   []*input
 	columns []keyColumn
+	// version is nil unless the table has a version column. unique is set if a run may not repeat a key.
+	version *keyColumn
+	unique  bool
 	// The rows from next up to end are not yet in a batch. The next batch is to have count of them.
 	next, end, count int
 	// tied is for checkOrder.
@@ -36,8 +40,11 @@ type keyColumn struct {
 	texts [][]byte
 }
 
-func newKeyBuffer(run []*input, keys []*node) *keyBuffer {
-	b := &keyBuffer{later: run, columns: make([]keyColumn, len(keys))}
+func newKeyBuffer(run []*input, keys []*node, version *node, unique bool) *keyBuffer {
+	b := &keyBuffer{later: run, columns: make([]keyColumn, len(keys)), unique: unique}
+	if version != nil {
+		b.version = &keyColumn{cursor: cursor{leaf: version, reader: new(column.Reader)}}
+	}
 	for i, leaf := range keys {
 		b.columns[i].cursor = cursor{leaf: leaf, reader: new(column.Reader)}
 	}
@@ -90,6 +97,11 @@ func (b *keyBuffer) fill(size int) error {
 	rows := int(min(int64(size-kept), b.unread))
 	for i := range b.columns {
 		if err := b.columns[i].refill(b.in, b.next, b.end, rows); err != nil {
+			return err
+		}
+	}
+	if b.version != nil {
+		if err := b.version.refill(b.in, b.next, b.end, rows); err != nil {
 			return err
 		}
 	}
@@ -158,23 +170,29 @@ func (b *keyBuffer) checkLengths(from int) error {
 // checkOrder compares each row from that one on with the row before, a column at a time. previous is the file of the
 // last row that was read, if there is one.
 func (b *keyBuffer) checkOrder(from int, previous *input) error {
-	if previous != nil && bytes.Compare(b.appendKey(nil, from), previous.found.MaxKey) < 0 {
-		if previous != b.in {
-			return errors.New("its first key is below the last of the file before it")
+	least := column.One(b.unique)
+	if previous != nil {
+		order := bytes.Compare(b.appendKey(nil, from), previous.found.MaxKey)
+		if order < least && previous != b.in {
+			return errors.New("its first key does not follow the last of the file before it")
 		}
-		return b.unsorted(from)
+		if order < least {
+			return b.outOfOrder(from, order)
+		}
 	}
 	tied, sorted := column.Resize(&b.tied, b.end-from-1), true
 	column.Fill(tied, true)
 	for i := range b.columns {
 		sorted = sorted && b.columns[i].risesWhereTied(from, tied)
 	}
-	for row := from + 1; !sorted; row++ {
-		if b.compare(row, b, row-1) < 0 {
-			return b.unsorted(row)
+	if sorted && (!b.unique || !slices.Contains(tied, true)) {
+		return nil
+	}
+	for row := from + 1; ; row++ {
+		if order := b.compare(row, b, row-1); order < least {
+			return b.outOfOrder(row, order)
 		}
 	}
-	return nil
 }
 
 // risesWhereTied reports whether no value after from is below the one before it, among the rows that earlier columns
@@ -207,12 +225,15 @@ func (c *keyColumn) risesWhereTied(from int, tied []bool) bool {
 	return falls == 0
 }
 
-func (b *keyBuffer) unsorted(row int) error {
+func (b *keyBuffer) outOfOrder(row, order int) error {
+	number := b.rowNumber(row)
+	if order == 0 {
+		return fmt.Errorf("row %d has the same key as row %d; give a newest-wins table each key once in a file", number, number-1)
+	}
 	var names []string
 	for i := range b.columns {
 		names = append(names, b.columns[i].cursor.leaf.Name)
 	}
-	number := b.rowNumber(row)
 	return fmt.Errorf("it is not sorted: row %d belongs before row %d; sort by %q, ascending, with nulls last", number, number-1, names)
 }
 
@@ -226,7 +247,7 @@ func (b *keyBuffer) countUntil(limit int, stop func(row int) bool) int {
 
 // chooseBatch sets each buffer's count to rows that come before all that are not chosen, read or unread. It returns
 // their number, which is 0 only at the end. Among equal keys an older run's rows come first.
-func chooseBatch(buffers []*keyBuffer) (rows int) {
+func chooseBatch(buffers []*keyBuffer, unique bool) (rows int) {
 	// Of the runs that have unread rows, bound is the one whose last key read is least. No unread row is below that key.
 	var bound *keyBuffer
 	for _, b := range buffers {
@@ -234,8 +255,9 @@ func chooseBatch(buffers []*keyBuffer) (rows int) {
 			bound = b
 		}
 	}
+	// If keys are unique in each run, no unread row has that key either, and a batch has all the rows of its keys.
 	for _, b := range buffers {
-		b.count = b.countUntil(b.end-b.next, func(row int) bool { return bound != nil && b.compare(row, bound, bound.end-1) >= 0 })
+		b.count = b.countUntil(b.end-b.next, func(row int) bool { return bound != nil && b.compare(row, bound, bound.end-1) >= column.One(unique) })
 		rows += b.count
 	}
 	if rows > 0 || bound == nil {

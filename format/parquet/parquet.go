@@ -1,5 +1,5 @@
 // Package parquet is the format of Parquet files of any schema, sorted by a table's declared columns.
-// Its tables are append only. docs/parquet.md gives the key encoding and the rules of ingest.
+// docs/parquet.md gives the key encoding and the rules of ingest.
 //
 // Writers make whole files with their own tools, and call [Describe] or [Upload]. A merge then keeps three promises:
 //
@@ -44,12 +44,15 @@ type codec struct {
 }
 
 func newCodec(table *tampv1.TableSpec) (*codec, error) {
-	if table.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
-		return nil, fmt.Errorf("table %q is not append only, as a Parquet table must be; create it with that merge rule", table.GetName())
-	}
 	options, err := columns.Parse(table.GetFormatOptions())
 	if err != nil {
 		return nil, fmt.Errorf(`table %q has unusable format options: %w; a Parquet table needs JSON such as {"sort_by":["host","time"]}`, table.GetName(), err)
+	}
+	switch appendOnly := table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY; {
+	case !appendOnly && !options.NewestWins:
+		return nil, fmt.Errorf(`table %q is not append only; create it with that merge rule, or with "newest_wins":true in its format options`, table.GetName())
+	case appendOnly && options.NewestWins:
+		return nil, fmt.Errorf("table %q is append only, but its format options have newest_wins", table.GetName())
 	}
 	return &codec{options: options}, nil
 }
@@ -117,6 +120,9 @@ func (c *codec) openNew(file io.ReaderAt, size int64) (*input, error) {
 		return nil, err
 	}
 	if err := c.options.Admit(declared); err != nil {
+		return nil, err
+	}
+	if _, err := in.versionColumn(c.options.Version); err != nil {
 		return nil, err
 	}
 	if in.rows == 0 {

@@ -99,7 +99,7 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		}
 		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)
 	}
-	if rows != 0 || digest != 0 {
+	if rows != result.Drops.GetOverwritten() || digest != result.Drops.GetColumnDigest() {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
 	}
 	tb.runs = slices.Replace(tb.runs, 0, n, &tampv1.Run{Files: result.Files})

@@ -36,9 +36,12 @@ var reorder func(leaf *node, order []uint16) []uint16
 type pass struct {
 	ctx context.Context
 	// progress may be nil.
-	progress func()
-	schema   *schema
-	runs     [][]*input
+	progress   func()
+	schema     *schema
+	runs       [][]*input
+	newestWins bool
+	// dropped counts the rows that were overwritten, and droppedDigest sums their hashes.
+	dropped, droppedDigest uint64
 	// out may be nil.
 	out  *output
 	cuts format.Cuts
@@ -64,6 +67,8 @@ type pass struct {
 	unsorted, sorted column.Vector
 	hashes           []uint64
 	starts, items    []uint32
+	rows             []bufferedRow
+	overwritten      []uint16
 }
 
 type passColumn struct {
@@ -76,8 +81,8 @@ type passColumn struct {
 // A batch is rows that follow each other in the output, and come from one stretch of each of some files.
 type batch struct {
 	takes []take
-	// Its rows are from start up to end in the window.
-	start, end int
+	// Its rows are from start up to end in the window. The first kept of them are written.
+	start, end, kept int
 }
 
 type take struct {
@@ -100,12 +105,16 @@ type rowGroup struct {
 }
 
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
-func newPass(ctx context.Context, s *schema, sortBy []string, runs [][]*input) (*pass, error) {
-	keys, err := s.sortColumns(sortBy)
+func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass, error) {
+	keys, err := s.sortColumns(c.options.SortBy)
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{ctx: ctx, schema: s, runs: runs, readers: make([]column.Reader, len(runs))}
+	versions, err := s.versionColumn(c.options.Version)
+	if err != nil {
+		return nil, err
+	}
+	p := &pass{ctx: ctx, schema: s, runs: runs, newestWins: c.options.NewestWins, readers: make([]column.Reader, len(runs))}
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), plan: column.Plan{Leaf: &leaf.stored, Categories: leaf.categories}, writer: &p.writer}
 		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
@@ -117,7 +126,7 @@ func newPass(ctx context.Context, s *schema, sortBy []string, runs [][]*input) (
 		}
 	}
 	for _, run := range runs {
-		p.buffers = append(p.buffers, newKeyBuffer(run, keys))
+		p.buffers = append(p.buffers, newKeyBuffer(run, keys, versions, p.newestWins))
 	}
 	p.sorter.buffers = p.buffers
 	return p, nil
@@ -217,7 +226,7 @@ func (p *pass) chooseRows() (int, error) {
 			return 0, err
 		}
 	}
-	return chooseBatch(p.buffers), nil
+	return chooseBatch(p.buffers, p.newestWins), nil
 }
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
@@ -258,17 +267,22 @@ func (p *pass) finishChunk(c *passColumn, group *rowGroup) (err error) {
 
 // takeBatch sorts the chosen rows, adds them to the group, and moves their sort columns.
 func (p *pass) takeBatch(group *rowGroup) error {
-	next := batch{start: len(p.orders), end: len(p.orders)}
+	next, estimate := batch{start: len(p.orders), end: len(p.orders)}, 0.0
 	for run, b := range p.buffers {
 		if b.count > 0 {
 			next.takes, next.end = append(next.takes, take{run, b.in, b.count}), next.end+b.count
-			group.estimate += float64(b.count) * float64(b.in.size) / float64(b.in.rows)
+			estimate += float64(b.count) * float64(b.in.size) / float64(b.in.rows)
 		}
 	}
 	rows := next.end - next.start
 	p.sorter.sortBatch(column.Extend(&p.orders, rows))
 	clear(column.Extend(&p.sums, rows))
-	group.batches, group.rows = append(group.batches, next), group.rows+int64(rows)
+	next.kept = rows
+	if p.newestWins && len(next.takes) > 1 {
+		next.kept = p.putOverwrittenLast(p.orders[next.start:])
+	}
+	group.estimate += estimate * float64(next.kept) / float64(rows)
+	group.batches, group.rows = append(group.batches, next), group.rows+int64(next.kept)
 	for _, c := range p.keys {
 		key := slices.IndexFunc(p.buffers[0].columns, func(k keyColumn) bool { return k.cursor.leaf == c.leaf })
 		p.unsorted.Reset()
@@ -348,6 +362,9 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 	if err := p.ctx.Err(); err != nil || p.out == nil {
 		return err
 	}
+	if b.kept < len(order) {
+		v = new(v.FirstRows(b.kept))
+	}
 	return c.writer.Write(v)
 }
 
@@ -394,6 +411,10 @@ func (p *pass) sumDigests(group *rowGroup) {
 			}
 			*t.in.found.ColumnDigest += digest
 			group.digest, hashes = group.digest+digest, hashes[t.rows:]
+		}
+		for _, sum := range sums[b.kept:] {
+			group.digest -= mix(sum)
+			p.dropped, p.droppedDigest = p.dropped+1, p.droppedDigest+mix(sum)
 		}
 	}
 }

@@ -35,8 +35,11 @@ type rowReader struct {
 	in     *input
 	leaves []leafReader
 	// columns are in a value's order.
-	columns   []columnReader
-	keys      []*leafReader
+	columns []columnReader
+	keys    []*leafReader
+	// versions is nil unless the table has a version column. version is that of the last row given.
+	versions  *leafReader
+	version   version
 	batchRows int
 	// group is the row group being read, of which left rows are not yet decoded.
 	group int
@@ -98,7 +101,11 @@ func (c *codec) newRowReader(in *input) (*rowReader, error) {
 	for _, leaf := range keys {
 		r.keys = append(r.keys, &r.leaves[leaf.index])
 	}
-	return r, nil
+	versions, err := in.versionColumn(c.options.Version)
+	if versions != nil {
+		r.versions = &r.leaves[versions.index]
+	}
+	return r, in.blame(err)
 }
 
 // id stands for a column's name in a row's value.
@@ -116,6 +123,9 @@ func (r *rowReader) Next(row *format.Row) error {
 	}
 	if r.maxKey != nil && bytes.Compare(r.key, r.maxKey) > 0 {
 		return io.EOF
+	}
+	if r.versions != nil {
+		r.version = versionOf(r.versions.leaf, &r.versions.decoded, r.versions.next)
 	}
 	for _, top := range r.columns {
 		start, null := len(r.value), true

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -16,8 +17,10 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/parquet-go/parquet-go"
 	footer "github.com/parquet-go/parquet-go/format"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -40,17 +43,51 @@ func ScanRange(ctx context.Context, store worker.Store, table *tampv1.TableSpec,
 		return err
 	}
 	s := &scanner{codec: c, numbers: map[string]uint64{}}
-	return format.ScanRange(ctx, store, s, table, runs, keys, func(cell *tampv1.Run, row *format.Row) error {
-		columns, err := s.decode(row.Value)
+	show := func(cell *tampv1.Run, value []byte) error {
+		columns, err := s.decode(value[versionBytes:])
 		if err != nil {
 			return err
 		}
 		return visit(cell, columns)
+	}
+	if !c.options.NewestWins {
+		return format.ScanRange(ctx, store, s, table, runs, keys, func(cell *tampv1.Run, row *format.Row) error { return show(cell, row.Value) })
+	}
+	// A version may decide for an older run, so all the rows of a key are read, oldest first.
+	everyRow := proto.CloneOf(table)
+	everyRow.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	var best format.Row
+	var bestCell *tampv1.Run
+	err = format.ScanRange(ctx, store, s, everyRow, runs, keys, func(cell *tampv1.Run, row *format.Row) error {
+		sameKey := cell == bestCell && bytes.Equal(row.Key, best.Key)
+		if !sameKey && bestCell != nil {
+			if err := show(bestCell, best.Value); err != nil {
+				return err
+			}
+		}
+		if !sameKey || parseVersion(row.Value).replaces(parseVersion(best.Value)) {
+			bestCell, best.Key, best.Value = cell, append(best.Key[:0], row.Key...), append(best.Value[:0], row.Value...)
+		}
+		return nil
 	})
+	if err != nil || bestCell == nil {
+		return err
+	}
+	return show(bestCell, best.Value)
+}
+
+const versionBytes = 9
+
+func appendVersion(to []byte, v version) []byte {
+	return binary.LittleEndian.AppendUint64(append(to, byte(column.One(v.present))), v.rank)
+}
+
+func parseVersion(value []byte) version {
+	return version{value[0] == 1, binary.LittleEndian.Uint64(value[1:])}
 }
 
 // scanner is a format that remembers the schemas of the files that it opens. Files may store one column with different
-// levels, so each value starts with the number of its schema.
+// levels, so each value starts with its row's version and the number of its schema.
 type scanner struct {
 	parquetFormat
 	*codec
@@ -103,7 +140,7 @@ func (r *numberedReader) Next(row *format.Row) error {
 	if err := r.rowReader.Next(row); err != nil {
 		return err
 	}
-	r.numbered = append(binary.AppendUvarint(r.numbered[:0], r.number), row.Value...)
+	r.numbered = append(binary.AppendUvarint(appendVersion(r.numbered[:0], r.version), r.number), row.Value...)
 	row.Value = r.numbered
 	return nil
 }
@@ -147,6 +184,14 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 			}
 		})
 		columns[c.Name] = unread.field(c)
+	}
+	// A value leaves out a column whose levels are all 0. If it cannot be null, that is an empty list or a struct of nulls.
+	for _, c := range byID {
+		if _, shown := columns[c.Name]; !shown && c.repetition() != footer.Optional {
+			unread := items{}
+			c.walk(func(n *node) { unread[n] = []item{{}} })
+			columns[c.Name] = unread.field(c)
+		}
 	}
 	return columns, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -50,8 +49,8 @@ func Declare(ctx context.Context, c *client.Client, table, formatOptions string)
 		if err != nil {
 			return err
 		}
-		if !slices.Equal(current.options.SortBy, wanted.SortBy) {
-			return fmt.Errorf("table %q is now sorted by %q, not %q", table, current.options.SortBy, wanted.SortBy)
+		if !current.options.SameKeys(wanted) {
+			return fmt.Errorf("the sort order or the version column of table %q has changed", table)
 		}
 		wider := current.options.Clone()
 		if err := wider.Admit(wanted); err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -62,7 +64,9 @@ type tableCreateCmd struct {
 	tableArg
 	Format        string `default:"sstable" help:"The files' format. Only workers that declare it get the table's jobs."`
 	FormatOptions string `placeholder:"TEXT" mayBeEmpty:"" help:"Passed to the format's writer and merger."`
-	AppendOnly    bool   `help:"Keep every row, as a Parquet table always does. By default a key's newest row hides the others."`
+	AppendOnly    bool   `xor:"rule" help:"Keep every row. That is the default for Parquet."`
+	NewestWins    bool   `xor:"rule" help:"Keep only the newest row of each key. That is the default for all formats but Parquet, whose key is its sort columns."`
+	VersionColumn string `placeholder:"NAME" help:"With --newest-wins, in Parquet: keep the row that is highest in this column of integers or times."`
 	policyFlags
 	connectFlags
 	jsonFlag
@@ -70,8 +74,8 @@ type tableCreateCmd struct {
 
 func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy()}
-	if c.AppendOnly || c.Format == parquet.Name {
-		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	if err := c.setMergeRule(spec); err != nil {
+		return err
 	}
 	f, notBuiltIn := formatOf(spec)
 	if notBuiltIn == nil {
@@ -102,6 +106,27 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Table %s is ready.\n", printable(c.Table))
 		return nil
 	})
+}
+
+func (c *tableCreateCmd) setMergeRule(spec *tampv1.TableSpec) error {
+	isParquet := c.Format == parquet.Name
+	switch {
+	case c.VersionColumn != "" && (!isParquet || !c.NewestWins):
+		return usagef("--version-column needs --format parquet and --newest-wins")
+	case c.AppendOnly || isParquet && !c.NewestWins:
+		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	case isParquet:
+		options, err := columns.Parse(spec.FormatOptions)
+		if err != nil {
+			return usagef(`--format-options must be JSON such as {"sort_by":["host","time"]}: %v`, err)
+		}
+		if err := checkOptionsAreUsed(spec); err != nil {
+			return err
+		}
+		options.NewestWins, options.Version = true, cmp.Or(c.VersionColumn, options.Version)
+		spec.FormatOptions = options.String()
+	}
+	return nil
 }
 
 // checkOptionsAreUsed refuses options that a built-in format would pass over. The formats

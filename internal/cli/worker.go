@@ -38,6 +38,7 @@ type workerCmd struct {
 	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
 	Memory      byteSize      `placeholder:"SIZE" help:"What jobs may take together. One that does not fit waits, or merges in passes. Default: half of what the machine or cgroup allows."`
+	Grace       time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
 	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec        []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
 	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
@@ -65,7 +66,7 @@ func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
 }
 
 func (*workerCmd) Help() string {
-	return "It learns the store's address from the cluster, and takes its keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials. SIGTERM hands its jobs back."
+	return "It learns the store's address from the cluster, and takes its keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials. On SIGTERM it takes no more jobs, and hands back those that outlast --grace."
 }
 
 func (c *workerCmd) Run(ctx context.Context, out *console) error {
@@ -102,5 +103,8 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	defer store.Close()
 	build := cmp.Or(c.Build, version())
 	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
-	return worker.Run(ctx, cl, worker.Config{Mergers: mergers, Store: store, Slots: slots, MemoryBytes: uint64(c.Memory), Name: c.Name, Build: build, Logger: logger})
+	return worker.Run(ctx, cl, worker.Config{
+		Mergers: mergers, Store: store, Slots: slots, MemoryBytes: uint64(c.Memory), Grace: c.Grace,
+		Name: c.Name, Build: build, Logger: logger,
+	})
 }

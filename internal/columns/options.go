@@ -18,6 +18,11 @@ import (
 // Options is TableSpec.format_options. Without SortBy, it also describes the columns of one file.
 type Options struct {
 	SortBy []string `json:"sort_by"`
+	// NewestWins must agree with the table's merge rule. That rule is the API's default, which must not be enough to
+	// make a table drop rows.
+	NewestWins bool `json:"newest_wins,omitempty"`
+	// Version names the column that decides between rows of one key, before the order of their commits does.
+	Version string `json:"version,omitempty"`
 	// Columns is empty until a file has declared them.
 	Columns List `json:"columns,omitempty"`
 	// Marks say, for some top-level columns, what their stored values mean beyond their type.
@@ -45,6 +50,9 @@ func Parse(text string) (*Options, error) {
 	}
 	if len(o.SortBy) == 0 {
 		return nil, errors.New("sort_by is empty")
+	}
+	if o.Version != "" && (!o.NewestWins || slices.Contains(o.SortBy, o.Version)) {
+		return nil, errors.New("version is only for a newest-wins table, and cannot be a sort column")
 	}
 	return o, nil
 }
@@ -106,12 +114,17 @@ func (l List) types() map[string]string {
 
 // Clone returns a copy that can be changed.
 func (o *Options) Clone() *Options {
-	return &Options{slices.Clone(o.SortBy), slices.Clone(o.Columns), maps.Clone(o.Marks), maps.Clone(o.FieldIDs)}
+	return &Options{slices.Clone(o.SortBy), o.NewestWins, o.Version, slices.Clone(o.Columns), maps.Clone(o.Marks), maps.Clone(o.FieldIDs)}
+}
+
+// SameKeys reports whether both sort rows alike, and keep the same ones.
+func (o *Options) SameKeys(other *Options) bool {
+	return slices.Equal(o.SortBy, other.SortBy) && o.NewestWins == other.NewestWins && o.Version == other.Version
 }
 
 // Equal ignores the order of the columns.
 func (o *Options) Equal(other *Options) bool {
-	return slices.Equal(o.SortBy, other.SortBy) && maps.Equal(o.Columns.types(), other.Columns.types()) &&
+	return o.SameKeys(other) && maps.Equal(o.Columns.types(), other.Columns.types()) &&
 		maps.Equal(o.Marks, other.Marks) && maps.Equal(o.FieldIDs, other.FieldIDs)
 }
 

@@ -66,23 +66,35 @@ class Client:
         self.close()
 
     def create_table(
-        self, table: str, schema: pa.Schema, *, sort_by: Sequence[str], policy: Mapping[str, int] | None = None
+        self,
+        table: str,
+        schema: pa.Schema,
+        *,
+        sort_by: Sequence[str],
+        newest_wins: bool = False,
+        version: str | None = None,
+        policy: Mapping[str, int] | None = None,
     ) -> None:
         """Makes a table. If it exists with this sort_by, any new columns are added and its policy stays as it is.
 
+        With newest_wins, it keeps one row for each value of the sort columns: the one that is highest in the version
+        column if it has one, and of those the last appended.
         policy has the fields of the API's Policy, such as {"fan_in": 4}.
         """
         if isinstance(sort_by, str) or not sort_by:
             raise ValueError('sort_by is a list of columns, such as ["host", "time"]')
+        if version is not None and (not newest_wins or version in sort_by or not version):
+            raise ValueError("version needs newest_wins=True, and names a column that is not in sort_by")
         sort_types(columns_of(schema), sort_by)
         # Ordered categories are in the rows, so the first append declares such a column.
         known = [pa.field(f.name, pa.null()) if has_categories_in_data(f) else f for f in schema]
         empty = fit_nulls(pa.Table.from_batches([], pa.schema(known, schema.metadata)), {})
-        options = Options(list(sort_by)).admit(Options.of_rows(sort_by, empty))
+        keyed = Options(list(sort_by), newest_wins, version)
+        options = keyed.admit(keyed.of_rows(empty))
         spec = {
             "name": table,
             "format": "parquet",
-            "merge_rule": "MERGE_RULE_APPEND_ONLY",
+            "merge_rule": "MERGE_RULE_NEWEST_WINS" if newest_wins else "MERGE_RULE_APPEND_ONLY",
             "policy": dict(policy or {}),
             "format_options": options.text(),
         }
@@ -99,6 +111,9 @@ class Client:
             declared = found = Options.of_table(current["spec"])
             if declared.sort_by != options.sort_by:
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
+            if (declared.newest_wins, declared.version) != (options.newest_wins, options.version):
+                rule = f"newest_wins={declared.newest_wins} and version={declared.version!r}"
+                raise RefusedError("EXISTS", f"table {table!r} exists, and has {rule}")
             if not declared.columns and int(current["files"]):
                 with self.snapshot(table) as snapshot:
                     columns = columns_of_files(snapshot.files, snapshot._store)
@@ -189,14 +204,14 @@ class Client:
         spec = lease.granted["table"]
         declared = Options.of_table(spec)
         rows = fit_nulls(append.rows, declared.columns)
-        own = Options.of_rows(declared.sort_by, rows)
+        own = declared.of_rows(rows)
         # Declarations only grow, so rows that fit the lease's spec fit every later one.
         adds_columns = declared.admit(own) != declared
         target_bytes = int(spec["policy"]["target_file_bytes"])
         runs: list[Message] = []
         try:
             for partition, window, cell in by_cell(rows, append.partition, append.window):
-                parts = SortedRows(cell, own.columns, own.sort_by).parts(target_bytes)
+                parts = SortedRows(cell, own).parts(target_bytes)
                 files = [self._upload(lease, f"{len(runs)}-{i}.parquet", part) for i, part in enumerate(parts)]
                 runs.append({"partition": partition, "window": window, "files": files})
             # Last, so that rows that are refused leave no column behind.

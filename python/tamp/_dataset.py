@@ -1,5 +1,6 @@
 """A pyarrow dataset of a snapshot's files, whose filters lose no rows."""
 
+import itertools
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -8,15 +9,25 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._columns import holds
+from ._newest import without_overwritten
+from ._options import Options
 
 
-def files_dataset(files: Iterable[tuple[str, int]], schema: pa.Schema, filesystem: "pa.fs.FileSystem") -> ds.Dataset:
-    """Takes each file's path and size."""
+def files_dataset(
+    cells: Iterable[Sequence[Sequence[tuple[str, int]]]],
+    options: Options,
+    schema: pa.Schema,
+    filesystem: "pa.fs.FileSystem",
+) -> ds.Dataset:
+    """Takes each cell's runs, oldest first, with each file's path and size."""
     parquet = ds.ParquetFileFormat(
         ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
         ds.ParquetFragmentScanOptions(page_checksum_verification=True),
     )
-    fragments = [parquet.make_fragment(path, filesystem, file_size=size) for path, size in files]
+    fragments: list[ds.Fragment] = []
+    for cell in cells:
+        runs = [[parquet.make_fragment(path, filesystem, file_size=size) for path, size in run] for run in cell]
+        fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
     return _Dataset(fragments, schema, parquet, filesystem)
 
 

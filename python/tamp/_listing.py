@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from ._columns import Columns, admit, columns_in, schema_of
+from ._columns import Columns, admit, columns_in
 from ._errors import BadDataError, Error
 from ._keys import Key, KeyRange
 from ._nodes import Message
@@ -39,11 +39,7 @@ class Selection:
 
     def snapshot(self, listed: Message, runs: Sequence[Message], store: Store, hold: Hold | None) -> Snapshot:
         """listed is the table as the listing gave it."""
-        pairs = [
-            (f, File(f"{store.bucket}/{f['path']}", int(f["bytes"]), int(f["rows"]), r["partition"], int(r["window"])))
-            for r in runs
-            for f in r["files"]
-        ]
+        pairs = [(file, _file_of(file, run, store)) for run in runs for file in run["files"]]
         options = Options.of_table(listed["spec"])
         if not options.columns:
             options = replace(options, columns=columns_of_files([file for _, file in pairs], store))
@@ -55,7 +51,7 @@ class Selection:
                 p for p in pairs if keys.overlaps(*(base64.b64decode(p[0][end]) for end in ("min_key", "max_key")))
             ]
         files = [file for _, file in pairs]
-        snapshot = Snapshot(hold, store, self.table, int(listed["version"]), schema_of(options.columns), files, rows)
+        snapshot = Snapshot(hold, store, self.table, int(listed["version"]), options, files, rows)
         if self.min_key is None and self.max_key is None and not self.backup:
             snapshot._read = self._replacement(listed, runs)
         return snapshot
@@ -67,6 +63,11 @@ class Selection:
             written[cell] = max(written.get(cell, 0), int(run["written"]))
         read = [{"partition": cell[0], "window": cell[1], "written": version} for cell, version in written.items()]
         return {"table_id": listed["id"], "incarnation": listed["incarnation"], "cells": self.cells(), "read": read}
+
+
+def _file_of(file: Message, run: Message, store: Store) -> File:
+    path, sizes = f"{store.bucket}/{file['path']}", (int(file["bytes"]), int(file["rows"]))
+    return File(path, *sizes, run["partition"], int(run["window"]), int(run["position"]))
 
 
 def columns_of_files(files: Sequence[File], store: Store) -> Columns:

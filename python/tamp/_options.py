@@ -1,7 +1,6 @@
 """A table's format options: its sort order, and all that its files have declared of their columns."""
 
 import json
-from collections.abc import Sequence
 from dataclasses import asdict, dataclass, field, replace
 from typing import Self
 
@@ -16,6 +15,8 @@ from ._nodes import Message
 @dataclass(frozen=True)
 class Options:
     sort_by: list[str]
+    newest_wins: bool = False
+    version: str | None = None
     columns: Columns = field(default_factory=dict)
     marks: dict[str, str] = field(default_factory=dict)
     field_ids: dict[str, int] = field(default_factory=dict)
@@ -25,14 +26,21 @@ class Options:
         if spec["format"] != "parquet":
             raise Error(f"table {spec['name']!r} has the format {spec['format']!r}, and this package is for Parquet")
         try:
-            return cls(**{key: value for key, value in json.loads(spec["format_options"]).items() if value})
+            options = cls(**{key: value for key, value in json.loads(spec["format_options"]).items() if value})
         except (ValueError, AttributeError, TypeError) as error:
             message = f"table {spec['name']!r} has unusable format options ({error!r}). See docs/parquet.md"
             raise Error(message) from error
+        if options.newest_wins == (spec["merge_rule"] == "MERGE_RULE_APPEND_ONLY"):
+            raise Error(f"the merge rule of table {spec['name']!r} disagrees with newest_wins in its format options")
+        return options
 
-    @classmethod
-    def of_rows(cls, sort_by: Sequence[str], rows: pa.Table) -> Self:
-        return cls(list(sort_by), columns_of(rows.schema), marks_of(rows), field_ids_of(rows.schema))
+    def of_rows(self, rows: pa.Table) -> Self:
+        """Returns what these rows declare, for a table that is keyed like this one."""
+        if self.version:
+            kind = rows.schema.field(self.version).type if self.version in rows.column_names else pa.null()
+            if not pa.types.is_integer(kind) and not pa.types.is_temporal(kind):
+                raise BadDataError(f"version column {self.version!r} must be there, as integers, dates or times")
+        return replace(self, columns=columns_of(rows.schema), marks=marks_of(rows), field_ids=field_ids_of(rows.schema))
 
     def text(self) -> str:
         given = {key: value for key, value in asdict(self).items() if value}

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 
 from ._columns import UNTYPED, Columns, holds, schema_of
 from ._errors import BadDataError
+from ._options import Options
 
 _MAX_KEY_BYTES = 4096
 _ROW_GROUP_BYTES = 32 << 20
@@ -42,15 +43,39 @@ def sort_types(columns: Columns, sort_by: Sequence[str]) -> list[pa.DataType]:
     return kinds
 
 
+def sort_keys(rows: pa.Table, columns: Columns, sort_by: Sequence[str]) -> list[pa.ChunkedArray]:
+    return [_as_stored(rows[name], kind) for name, kind in zip(sort_by, sort_types(columns, sort_by), strict=True)]
+
+
+def _order(keys: Sequence[pa.ChunkedArray]) -> pa.Array:
+    """The sort is stable."""
+    names = [str(i) for i in range(len(keys))]
+    return pc.sort_indices(pa.table(list(map(_quick_to_compare, keys)), names), [(n, "ascending") for n in names])
+
+
+def winners(keys: Sequence[pa.ChunkedArray], versions: pa.ChunkedArray | None) -> pa.Array:
+    """Returns the position of one row for each key, in key order: the last of those with the highest version."""
+    # A null version is the lowest, and a sort puts nulls last.
+    order = _order([*keys, *([] if versions is None else [versions.is_valid(), versions])])
+    same = pa.repeat(True, len(order) - 1)
+    for key in keys:
+        ordered = key.take(order).combine_chunks()
+        before, after = ordered[:-1], ordered[1:]
+        equal = pc.equal(before, after)
+        if pa.types.is_floating(key.type):
+            equal = pc.or_(equal, pc.and_(before.is_nan(), after.is_nan()))
+        same = pc.and_(same, pc.coalesce(equal, pc.and_(before.is_null(), after.is_null())))
+    return order.filter(pa.concat_arrays([pc.invert(same), pa.array([True])]))
+
+
 class SortedRows:
-    def __init__(self, rows: pa.Table, columns: Columns, sort_by: Sequence[str]) -> None:
-        keys = [_as_stored(rows[name], kind) for name, kind in zip(sort_by, sort_types(columns, sort_by), strict=True)]
+    def __init__(self, rows: pa.Table, options: Options) -> None:
+        """options has the rows' own columns."""
+        columns, keys = options.columns, sort_keys(rows, options.columns, options.sort_by)
         if (longest := _longest_key(keys)) > _MAX_KEY_BYTES:
             raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
-        names = [str(i) for i in range(len(keys))]
-        self._order = pc.sort_indices(
-            pa.table([_quick_to_compare(column) for column in keys], names), [(name, "ascending") for name in names]
-        )
+        versions = rows[options.version] if options.version else None
+        self._order = winners(keys, versions) if options.newest_wins else _order(keys)
         self._keys = keys
         rows = without_views(rows)
         # A column with no type is left out, and so reads as null whatever type it gets later.

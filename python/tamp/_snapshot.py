@@ -1,13 +1,16 @@
 from dataclasses import dataclass
+from itertools import groupby
 from typing import TYPE_CHECKING, Protocol, Self
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 
+from ._columns import schema_of
 from ._dataset import files_dataset
 from ._duckdb import duckdb_relation, duckdb_schema
 from ._errors import Error
 from ._nodes import Message
+from ._options import Options
 from ._store import Store
 
 if TYPE_CHECKING:
@@ -16,13 +19,15 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class File:
-    """path is BUCKET/KEY, as the snapshot's filesystem takes it."""
+    """path is BUCKET/KEY, as the snapshot's filesystem takes it. A newest-wins table's may have overwritten rows."""
 
     path: str
     bytes: int
     rows: int
     partition: str
     window: int
+    # The place of its run in the cell. A higher one is newer.
+    position: int = 0
 
 
 class Hold(Protocol):
@@ -44,13 +49,14 @@ class Snapshot:
         store: Store,
         table: str,
         version: int,
-        schema: pa.Schema,
+        options: Options,
         files: list[File],
         rows: ds.Expression | None,
     ) -> None:
         self.table = table
         self.version = version
-        self.schema = schema
+        self.schema = schema_of(options.columns)
+        self._options = options
         self.files = files
         self.filesystem = store.filesystem
         self._store = store
@@ -71,7 +77,11 @@ class Snapshot:
         if self._closed or lost:
             cause = "is closed" if self._closed else f"is no longer held ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
-        dataset = files_dataset(((file.path, file.bytes) for file in self.files), schema, self.filesystem)
+        cells = (
+            [[(file.path, file.bytes) for file in run] for _, run in groupby(cell, lambda file: file.position)]
+            for _, cell in groupby(self.files, lambda file: (file.partition, file.window))
+        )
+        dataset = files_dataset(cells, self._options, schema, self.filesystem)
         return dataset if self._rows is None else dataset.filter(self._rows)
 
     def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":

@@ -18,8 +18,13 @@ func changesOrder(spec *tampv1.TableSpec, options string) bool {
 	order := func(options string) []string {
 		var parsed struct {
 			SortBy []string `json:"sort_by"`
+			// The version column orders the rows of one key.
+			Version string `json:"version"`
 		}
 		_ = json.Unmarshal([]byte(options), &parsed) // Options that do not parse give no order.
+		if parsed.Version != "" {
+			return append(parsed.SortBy, "", parsed.Version)
+		}
 		return parsed.SortBy
 	}
 	if spec.GetFormat() != parquetFormat || options == spec.GetFormatOptions() {

@@ -89,6 +89,14 @@ func (v *Vector) Slice(from, to int) Vector {
 	return Vector{part(v.Definitions, from, to), part(v.Repetitions, from, to), part(v.Numbers, from, to), part(v.Texts, from, to)}
 }
 
+// FirstRows returns the items of that many rows, in the same memory.
+func (v *Vector) FirstRows(rows int) Vector {
+	if len(v.Repetitions) > 0 {
+		rows, _ = itemsOfRows(v.Repetitions, rows)
+	}
+	return v.Slice(0, rows)
+}
+
 func part[T any](s []T, from, to int) []T {
 	if len(s) == 0 {
 		return s

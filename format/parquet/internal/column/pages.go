@@ -135,7 +135,7 @@ func (p *pageSource) values() (int, footer.Encoding) {
 }
 
 func isCoded(encoding footer.Encoding) bool {
-	return encoding == footer.RLEDictionary || encoding == footer.PlainDictionary
+	return encoding == footer.RLEDictionary || encoding == footer.PlainDictionary //nolint:staticcheck // Older writers still use that name.
 }
 
 // readBody checks the page whose header was just read, and returns it uncompressed in *buffer.

@@ -1,0 +1,89 @@
+package parquet
+
+import (
+	"fmt"
+
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+)
+
+// In a newest-wins table a run has one row for a key. Of several runs' rows, the one with the highest version is kept,
+// and of those the newest run's. That does not depend on which runs are merged first.
+
+// version is a row's value of the table's version column. The zero value stands for a null, which is the lowest, and
+// for every row of a table that has no such column.
+type version struct {
+	present bool
+	rank    uint64
+}
+
+// replaces reports whether a row replaces one of an older run.
+func (v version) replaces(older version) bool {
+	if v.present != older.present {
+		return v.present
+	}
+	return v.rank >= older.rank
+}
+
+func versionOf(leaf *node, v *column.Vector, item int) version {
+	if levelAt(v.Definitions, item) < leaf.maxDefinition {
+		return version{}
+	}
+	return version{true, leaf.stored.Rank(v.Numbers[item])}
+}
+
+// versionColumn returns nil if name is empty.
+func (s *schema) versionColumn(name string) (*node, error) {
+	if name == "" {
+		return nil, nil
+	}
+	c := s.column(name)
+	if c == nil {
+		return nil, fmt.Errorf("it lacks version column %q", name)
+	}
+	isInteger := c.isLeaf() && (c.Type.V == footer.Int32 || c.Type.V == footer.Int64) && !annotated[*footer.DecimalType](c)
+	if !isInteger || c.untyped() || c.repetition() == footer.Repeated {
+		return nil, fmt.Errorf("its version column %q is %s, and must be an integer, a date or a time", name, c.text())
+	}
+	return c, nil
+}
+
+// bufferedRow is one row of a key buffer.
+type bufferedRow struct {
+	buffer *keyBuffer
+	row    int
+}
+
+func (r bufferedRow) version() version {
+	if r.buffer.version == nil {
+		return version{}
+	}
+	return versionOf(r.buffer.version.cursor.leaf, &r.buffer.version.values, r.row)
+}
+
+// putOverwrittenLast moves the rows that others replace to the end of a batch's order, and returns how many are kept.
+// They are still read and hashed, so that every input's digest is checked and the drops have one.
+func (p *pass) putOverwrittenLast(order []uint16) (kept int) {
+	p.rows, p.overwritten = p.rows[:0], p.overwritten[:0]
+	for _, b := range p.buffers {
+		for i := range b.count {
+			p.rows = append(p.rows, bufferedRow{b, b.next + i})
+		}
+	}
+	kept = 1
+	for _, place := range order[1:] {
+		best, next := p.rows[order[kept-1]], p.rows[place]
+		switch {
+		case best.buffer == next.buffer || best.buffer.compare(best.row, next.buffer, next.row) != 0:
+			order[kept] = place
+			kept++
+		case next.version().replaces(best.version()):
+			p.overwritten, order[kept-1] = append(p.overwritten, order[kept-1]), place
+		default:
+			p.overwritten = append(p.overwritten, place)
+		}
+	}
+	copy(order[kept:], p.overwritten)
+	return kept
+}

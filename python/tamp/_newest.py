@@ -1,0 +1,48 @@
+"""Gives a reader of a newest-wins table one row for each key. Only cells that have several runs cost anything."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+
+from ._columns import schema_of
+from ._options import Options
+from ._run import sort_keys, winners
+
+
+def without_overwritten(
+    runs: Sequence[Sequence[ds.ParquetFileFragment]], options: Options
+) -> Iterator[ds.ParquetFileFragment]:
+    """Takes a cell's runs, oldest first. A row group that has an overwritten row is replaced by a copy in memory."""
+    files = list(itertools.chain(*runs))
+    if len(runs) == 1:
+        yield from files
+        return
+    names = [*options.sort_by, *filter(None, [options.version])]
+    deciding = schema_of({name: options.columns[name] for name in names})
+    rows = pa.concat_tables(file.to_table(schema=deciding) for file in files)
+    keys = sort_keys(rows, options.columns, options.sort_by)
+    kept = pc.is_in(_positions(rows.num_rows), winners(keys, rows[options.version] if options.version else None))
+    for file in files:
+        whole = []
+        for group in file.row_groups:
+            mask, kept = kept[: group.num_rows], kept[group.num_rows :]
+            if mask.false_count == 0:
+                whole.append(group.id)
+            elif mask.true_count:
+                yield _copy(file.subset(row_group_ids=[group.id]), mask)
+        if whole:
+            yield file.subset(row_group_ids=whole)
+
+
+def _positions(count: int) -> pa.Array:
+    return pc.indices_nonzero(pa.repeat(True, count))
+
+
+def _copy(group: ds.ParquetFileFragment, mask: pa.Array) -> ds.ParquetFileFragment:
+    sink = pa.BufferOutputStream()
+    pq.write_table(group.to_table().filter(mask), sink, compression="lz4", write_statistics=False)
+    return group.format.make_fragment(sink.getvalue())
