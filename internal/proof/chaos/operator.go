@@ -69,8 +69,28 @@ func (t *sideTable) curate(ctx context.Context) error {
 		return t.alter(ctx, &tampv1.AlterTableRequest{Table: t.spec.GetName(), Merge: cell})
 	case 2, 3:
 		return t.replaceCell(ctx, cell)
+	case 4, 5:
+		return t.flush(ctx)
 	}
 	return t.writeSmall(ctx)
+}
+
+// flush commits several ingests in one call.
+func (t *sideTable) flush(ctx context.Context) error {
+	parts := make([]client.FlushPart, 3)
+	for i := range parts {
+		ingest, err := t.operator.BeginIngest(ctx, t.spec.GetName())
+		if err != nil {
+			return err
+		}
+		defer ingest.Close()
+		files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest), t.smallRows())
+		if err != nil {
+			return err
+		}
+		parts[i] = client.FlushPart{Ingest: ingest, Runs: []*tampv1.Run{{Window: t.random.Int64N(2), Files: files}}}
+	}
+	return t.operator.Flush(ctx, parts)
 }
 
 // replaceCell writes between its read and its commit half of the time, which is a conflict if it hits that cell.

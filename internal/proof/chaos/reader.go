@@ -24,6 +24,8 @@ type reader struct {
 	*run
 	client *client.Client
 	random *rand.Rand
+	// followers has one for each table that it follows.
+	followers map[string]*client.Follower
 }
 
 // read runs the readers until ctx ends. A read that fails is no violation by itself: the history shows what matters.
@@ -44,6 +46,7 @@ func (r *run) read(ctx context.Context) error {
 			{addresses, 50 * time.Millisecond, reader.scanPlain},
 			{addresses, 50 * time.Millisecond, reader.scanPinned},
 			{addresses, 100 * time.Millisecond, reader.scanSideTable},
+			{addresses, 50 * time.Millisecond, reader.follow},
 		} {
 			group.Go(func() error {
 				c, err := r.history.connect(kind.addresses)
@@ -51,7 +54,7 @@ func (r *run) read(ctx context.Context) error {
 					return err
 				}
 				defer c.Close()
-				reader := reader{r, c, r.plan.random(streamReaders, uint64(door), uint64(i))}
+				reader := reader{r, c, r.plan.random(streamReaders, uint64(door), uint64(i)), map[string]*client.Follower{}}
 				for sleep(ctx, time.Duration(float64(kind.rest)*slower)) {
 					kind.read(reader, ctx)
 				}
@@ -124,6 +127,22 @@ func (r reader) scanPinned(ctx context.Context) {
 	}
 	defer pinned.Close()
 	_, _ = r.scan(ctx, request, between(r.random, 0, 2*r.plan.DeleteDelay+time.Second))
+}
+
+// follow brings a follower up to date, and has what it holds judged as a listing.
+func (r reader) follow(ctx context.Context) {
+	request := &tampv1.ListFilesRequest{Table: r.sideTables[r.random.IntN(len(r.sideTables))].spec.GetName()}
+	if r.random.IntN(2) == 0 {
+		request = &tampv1.ListFilesRequest{Table: r.plan.tableName(r.random.IntN(min(r.plan.Tables, 4))), Partition: new("p0")}
+	}
+	if r.followers[request.GetTable()] == nil {
+		r.followers[request.GetTable()] = r.client.Follow(request)
+	}
+	sent := r.history.now()
+	if listing, err := r.followers[request.GetTable()].Current(ctx); err == nil {
+		read := &check.Read{Request: &check.Read_List{List: request}, Table: listing.GetTable(), Runs: listing.GetRuns()}
+		r.history.answered(sent, &check.Event{What: &check.Event_Read{Read: read}})
+	}
 }
 
 // scanSideTable leaves out the table that is known to be unreadable, and the one that is too large to read often.
