@@ -15,8 +15,12 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// The retained table keeps its windows, of one second each, for this long.
-const retentionSeconds = 5
+const (
+	// The retained table keeps its windows, of one second each, for this long.
+	retentionSeconds = 5
+	// The coordinators' wall clocks may be this far ahead of the lab's.
+	clockSlack = 250 * time.Millisecond
+)
 
 // administer records an operator's call before it is sent, and again with its answer if it gets one.
 func (r *run) administer(asked *check.Admin, call func(answer *check.Admin) error) error {
@@ -144,7 +148,7 @@ func (t *sideTable) getRetained(ctx context.Context) (*tampv1.Table, error) {
 		return nil, err
 	}
 	now := t.history.now()
-	for t.retainedUntil = max(t.retainedUntil, t.facts.EpochUnixNs/1e9); t.retainedUntil < time.Now().Unix(); {
+	for t.retainedUntil = max(t.retainedUntil, t.facts.EpochUnixNs/1e9); t.retainedUntil < time.Now().Add(clockSlack).Unix(); {
 		t.retainedUntil++
 		t.history.add(t.cutoffEvent(t.retainedUntil - retentionSeconds))
 	}
@@ -160,11 +164,9 @@ func (t *sideTable) getRetained(ctx context.Context) (*tampv1.Table, error) {
 }
 
 func (t *sideTable) cutoffEvent(cutoff int64) *check.Event {
-	// The history's clock and the wall clock were read a moment apart, and may drift.
-	const slack = 50 * time.Millisecond
 	request := &tampv1.AlterTableRequest{Table: t.spec.GetName(), Id: t.id, Retention: &tampv1.Retention{Seconds: retentionSeconds, Cutoff: cutoff}}
 	return &check.Event{
-		SentNs: (cutoff+retentionSeconds)*1e9 - t.facts.EpochUnixNs - int64(slack),
+		SentNs: (cutoff+retentionSeconds)*1e9 - t.facts.EpochUnixNs - int64(clockSlack),
 		What:   &check.Event_Admin{Admin: &check.Admin{Request: &check.Admin_Alter{Alter: request}}},
 	}
 }

@@ -97,3 +97,27 @@ func (r *run) deleteBackup(ctx context.Context, vault *backup.Vault) error {
 		return err
 	})
 }
+
+// backedUpElsewhere returns the files that the backups of a cluster from outside name. They are not the lab's to delete.
+func (r *run) backedUpElsewhere(ctx context.Context) (map[string]bool, error) {
+	named := map[string]bool{}
+	if !r.external() {
+		return named, nil
+	}
+	vault := backup.NewVault(r.store, &tampv1.Settings{Root: r.root})
+	stored, err := vault.List(ctx)
+	for _, in := range stored {
+		for shard := uint32(0); shard < in.Shards && in.Complete(); shard++ {
+			saved, err := vault.Load(ctx, in, shard)
+			if err != nil {
+				return nil, err
+			}
+			for table := range saved.TablesAfter(0) {
+				for file := range table.Image().LiveFiles {
+					named[file.GetPath()] = true
+				}
+			}
+		}
+	}
+	return named, err
+}

@@ -209,6 +209,10 @@ func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) erro
 	if err := r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }); err != nil {
 		return err
 	}
+	backedUp, err := r.backedUpElsewhere(ctx)
+	if err != nil {
+		return err
+	}
 	sent, missing := r.history.now(), maps.Clone(live)
 	maps.Copy(missing, r.decoys)
 	var stored, spare []string
@@ -216,6 +220,9 @@ func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) erro
 		folder := path.Dir(object.Path)
 		table, _ := strconv.ParseUint(path.Base(folder), 10, 64)
 		if named := r.tableIDs[table] && path.Dir(path.Dir(folder)) == r.root; !named && !r.imported[object.Path] {
+			return
+		}
+		if !missing[object.Path] && backedUp[object.Path] {
 			return
 		}
 		if !missing[object.Path] && (r.imported[object.Path] || swept[path.Dir(folder)] || !r.overridden.Load()) {
