@@ -62,6 +62,7 @@ type config struct {
 	files, bigFiles int
 	scale           float64
 	merge           mergeFlags
+	policy          policyFlags
 }
 
 func defaults(s scenario) config {

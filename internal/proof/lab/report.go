@@ -63,6 +63,7 @@ type report struct {
 
 	*burstReport
 	*mergeReport
+	*policyReport
 	*idleReport
 	*hotTableReport
 	*failoverReport
