@@ -3,8 +3,13 @@
 groups:
   - name: tamp
     rules:
-      # The signal to scale workers on. It is 0 while no job could start, so runs that only wait out
-      # their quiet time keep no worker busy.
+      # The signals to scale workers on: the jobs that wait only for a slot, and what they will read. Runs that
+      # wait out their quiet time, and paused tables, keep no worker busy.
+      - record: job:tamp_ready_jobs:sum
+        expr: sum by (job) (tamp_ready_jobs) or 0 * sum by (job) (tamp_backlog_runs)
+      - record: job:tamp_ready_bytes:sum
+        expr: sum by (job) (tamp_ready_bytes) or 0 * sum by (job) (tamp_backlog_runs)
+      # The backlog of the shards in which a job could start now.
       - record: job:tamp_ready_backlog_runs:sum
         expr: >
           sum by (job) (tamp_backlog_runs and on (job, instance, shard) tamp_job_ready)

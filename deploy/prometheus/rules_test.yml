@@ -10,6 +10,7 @@ tests:
       - {series: 'tamp_committed_jobs_total{job="tamp",instance="n1",shard="0"}', values: 0+60x120}
       - {series: 'tamp_job_ready{job="tamp",instance="n1",shard="0",format="f"}', values: 1x120}
       - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
+      - {series: 'tamp_ready_jobs{job="tamp",instance="n1",shard="0",format="f"}', values: 5000-1x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
       - {series: 'tamp_committed_jobs_total{job="tamp-idle",instance="n1",shard="0"}', values: 7x120}
@@ -18,6 +19,11 @@ tests:
       - {series: 'tamp_backlog_runs{job="tamp-idle",instance="n1",shard="0"}', values: 50000+10x120}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 110m, exp_samples: []}
+      - expr: job:tamp_ready_jobs:sum
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'job:tamp_ready_jobs:sum{job="tamp"}', value: 4990}
+          - {labels: 'job:tamp_ready_jobs:sum{job="tamp-idle"}', value: 0}
       - expr: job:tamp_ready_backlog_runs:sum
         eval_time: 10m
         exp_samples:

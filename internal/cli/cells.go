@@ -211,7 +211,7 @@ type tableMergeCmd struct {
 }
 
 func (*tableMergeCmd) Help() string {
-	return "Each cell's present runs become one, apart from full and quarantined runs. The command does not wait for that."
+	return "Each cell's present runs become one, and lose their deleted rows. Quarantined runs stay apart, and so do full ones unless a worker honours cut keys. The command does not wait for that."
 }
 
 func (c *tableMergeCmd) Run(ctx context.Context, out *console) error {

@@ -134,13 +134,27 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	if s.Tables != "" {
 		g.row("Limit", fmt.Sprintf("only tables that start with %q are listed; the totals are of the whole cluster", s.Tables))
 	}
-	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file"))
+	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file")+", "+byteSize(t.Bytes).String())
 	g.row("Backlog", describeBacklog(t))
-	g.row("Jobs", fmt.Sprintf("%s running, %s waiting to retry, %s committed, %s a second",
+	if t.ReadyJobs > 0 {
+		g.row("Ready", fmt.Sprintf("about %s, of %v, for any free slot", plural(t.ReadyJobs, "job"), byteSize(t.ReadyBytes)))
+	}
+	g.row("Jobs", fmt.Sprintf("%s running, %s waiting, %s committed, %s a second",
 		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
-	g.row("Garbage", plural(t.GarbageFiles, "replaced file")+" not yet deleted")
+	g.row("Garbage", describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes))
 	printBackupAge(g, s)
+}
+
+func describeGarbage(files, bytes, backupBytes uint64) string {
+	text := plural(files, "replaced file") + " not yet deleted"
+	if bytes > 0 {
+		text += fmt.Sprintf(", %v", byteSize(bytes))
+	}
+	if backupBytes > 0 {
+		text += fmt.Sprintf("; %v more stays for backups", byteSize(backupBytes))
+	}
+	return text
 }
 
 func describeBacklog(t *tampv1.ShardStatus) string {
@@ -202,7 +216,7 @@ func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis, settings *tampv1.
 			g.row("Backups", describeHold(t, settings))
 		}
 		g.row("Backlog", plural(t.BacklogRuns, "run"))
-		garbage := plural(t.GarbageFiles, "replaced file") + " not yet deleted"
+		garbage := describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes)
 		if t.DeletingPaused {
 			garbage += "; deleting is paused"
 		}

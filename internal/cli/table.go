@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/dispatch"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -36,10 +37,12 @@ type tableArg struct {
 
 type policyFlags struct {
 	Weight         uint32       `placeholder:"N" nonzero:"" help:"The table's share of scarce slots, against other tables', from 1 to 1000. At first 1."`
-	FanIn          uint32       `placeholder:"N" nonzero:"" help:"Runs in a job. At first 10."`
-	FullRunSize    byteSize     `placeholder:"SIZE" help:"Leave a run of this size alone. At first 1GiB."`
+	FanIn          uint32       `placeholder:"N" nonzero:"" help:"How many runs merge into one at each tier. At first 10."`
+	FullRunSize    byteSize     `placeholder:"SIZE" help:"Do a larger merge in parts of about this size. At first 1GiB."`
 	TargetFileSize byteSize     `placeholder:"SIZE" help:"Start a new output file at this size. At first 128MiB."`
-	QuietAfter     milliseconds `placeholder:"TIME" help:"Merge fewer or dissimilar runs once they have rested this long. At first 10m."`
+	QuietAfter     milliseconds `placeholder:"TIME" help:"Merge a cell that has had no ingest for this long, without waiting for more runs. At first 10m."`
+	PurgeWithin    milliseconds `placeholder:"TIME" help:"Take deleted rows out of the files within this time. At first 24h."`
+	MaxBacklogSize byteSize     `placeholder:"SIZE" help:"Make writers wait while more than this waits for a slot. At first 256GiB."`
 	MaxBacklog     uint64       `placeholder:"RUNS" nonzero:"" help:"Make writers wait while the backlog is above this. At first 250000."`
 	Planner        *string      `enum:"tamp,own" placeholder:"tamp|own" help:"Who plans the jobs: Tamp, or the engine's own planner. At first tamp."`
 }
@@ -57,6 +60,8 @@ func (f policyFlags) policy() *tampv1.Policy {
 		TargetFileBytes: uint64(f.TargetFileSize),
 		QuietMs:         uint64(f.QuietAfter),
 		MaxBacklogRuns:  f.MaxBacklog,
+		MaxBacklogBytes: uint64(f.MaxBacklogSize),
+		PurgeMs:         uint64(f.PurgeWithin),
 	}
 }
 
@@ -215,7 +220,10 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("rule", mergeRule(t))
 	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
 	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
-	g.row("garbage", fmt.Sprintf("%s, %s held", plural(t.GarbageFiles, "file"), count(t.HeldFiles)))
+	if t.OverlaidRows > 0 {
+		g.row("dead-rows", "at most "+count(t.OverlaidRows))
+	}
+	g.row("garbage", fmt.Sprintf("%s, %s held, %v; %v more stays for backups", plural(t.GarbageFiles, "file"), count(t.HeldFiles), byteSize(t.GarbageBytes), byteSize(t.BackupBytes)))
 	if t.HeldByBackupUnixMs != 0 {
 		g.row("backups", describeHold(t, settings))
 	}
@@ -231,7 +239,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))
 	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
 	g.row("quiet-after", milliseconds(policy.GetQuietMs()))
+	g.row("purge-within", milliseconds(cmp.Or(policy.GetPurgeMs(), dispatch.DefaultPurgeMs)))
 	g.row("max-backlog", policy.GetMaxBacklogRuns())
+	g.row("max-backlog-size", byteSize(cmp.Or(policy.GetMaxBacklogBytes(), dispatch.DefaultMaxBacklogBytes)))
 	if policy.GetOwnPlanner() {
 		g.row("planner", "own")
 	}

@@ -187,6 +187,9 @@ type pairCounter struct {
 	cell   Cell
 	weight Weight // Of the last run, or zero if that can be in no pair.
 	pairs  int64
+	// It also counts the rows that could hide others: those of a newest-wins cell's runs after the oldest.
+	overlaidRows uint64
+	begun        bool
 }
 
 // see takes runs in a listing's order.
@@ -198,5 +201,8 @@ func (p *pairCounter) see(t *tableState, cell Cell, bytes uint64, facts *Facts) 
 	if p.weight.Bytes != 0 && weight.Bytes != 0 && p.cell == cell && !t.Outweighs(p.weight, weight, 2) {
 		p.pairs++
 	}
-	p.cell, p.weight = cell, weight
+	if p.begun && p.cell == cell && t.NewestWins() {
+		p.overlaidRows += facts.Rows
+	}
+	p.cell, p.weight, p.begun = cell, weight, true
 }

@@ -32,9 +32,9 @@ type leavingRuns struct {
 	contents
 	packed string
 	// The files that become garbage now, as a record has them. The others are in a backup.
-	names   []byte
-	garbage uint64
-	holds   []*wire.BackupHold
+	names                 []byte
+	garbage, garbageBytes uint64
+	holds                 []*wire.BackupHold
 }
 
 // leaving's result lasts until it is next called.
@@ -54,6 +54,7 @@ func (l *leavingRuns) see(f *file) {
 	if !inBackup(l.holds, f.origin) {
 		l.names = appendString(appendOrigin(l.names, f.origin), f.name)
 		l.garbage++
+		l.garbageBytes += f.bytes
 	}
 }
 
@@ -65,8 +66,9 @@ func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin
 	if runs.garbage > 0 {
 		c.touch(t)
 		t.garbage.files += runs.garbage
+		t.garbage.bytes += runs.garbageBytes
 		c.gauges.garbage += int64(runs.garbage)
-		c.endGarbage(t, append(c.beginGarbage(output, from), runs.names...))
+		c.endGarbage(t, append(c.beginGarbage(runs.garbageBytes, output, from), runs.names...))
 	}
 }
 
@@ -78,8 +80,9 @@ func (c *Catalog) dueBeforeMs() int64 {
 }
 
 // beginGarbage returns a record without its files.
-func (c *Catalog) beginGarbage(output Place, from origin) []byte {
-	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), c.lastCounter)
+func (c *Catalog) beginGarbage(bytes uint64, output Place, from origin) []byte {
+	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), bytes)
+	b = binary.AppendUvarint(b, c.lastCounter)
 	return appendOrigin(appendPlace(b, output), from)
 }
 
@@ -113,6 +116,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		if gone {
 			n := countGarbage(string(h.GetRecord()))
 			g.files, g.heldFiles = g.files-n, g.heldFiles-n
+			g.bytes -= parseGarbage(string(h.GetRecord())).bytes
 			c.keepUnneeded(t, string(h.GetRecord()))
 		}
 		return gone
@@ -123,6 +127,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 			g.heldFiles += countGarbage(body)
 		} else {
 			g.files -= countGarbage(body)
+			g.bytes -= parseGarbage(body).bytes
 			c.keepUnneeded(t, body)
 		}
 	})

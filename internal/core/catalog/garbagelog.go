@@ -14,7 +14,7 @@ const garbageChunkBytes = 64 << 10
 // A garbageLog holds a table's replaced files until they are deleted. It has a packed record for
 // each removal, in order:
 //
-//	length, time of removal, stamp, output's place, output's origin, then for each file: origin, name
+//	length, time of removal, bytes, stamp, output's place, output's origin, then for each file: origin, name
 //
 // Images share its slices, so they are only appended to or replaced.
 type garbageLog struct {
@@ -26,11 +26,13 @@ type garbageLog struct {
 	held      []*wire.HeldGarbage
 	// Both counts include the held files.
 	files, heldFiles uint64
+	bytes            uint64
 	sum              uint64 // Of the records that are not held. See digest.go.
 }
 
 type garbageRecord struct {
 	removedMs int64
+	bytes     uint64
 	// The last token issued before the removal. A pin up to this one may have listed the files.
 	stamp  uint64
 	output Place
@@ -40,7 +42,7 @@ type garbageRecord struct {
 
 func parseGarbage(body string) garbageRecord {
 	r := reader{s: body}
-	g := garbageRecord{removedMs: r.varint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
+	g := garbageRecord{removedMs: r.varint(), bytes: r.uvarint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
 	g.names = r.rest()
 	return g
 }
@@ -121,4 +123,12 @@ func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 	if g.tail == "" {
 		g.tail, g.builder = "", nil // An empty part of a string still holds all of it.
 	}
+}
+
+// measureBytes adds up the records' bytes from scratch.
+func (g *garbageLog) measureBytes() (bytes uint64) {
+	for body := range g.bodies {
+		bytes += parseGarbage(body).bytes
+	}
+	return bytes
 }

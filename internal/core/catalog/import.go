@@ -195,7 +195,7 @@ func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) 
 	t.unneeded.collected, t.unneeded.last = h.GetReleased(), h.GetReleased()
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {
-			c.keepUnneeded(t, string(body))
+			c.keepUnneeded(t, string(r.upgradeGarbage(c, body)))
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	s := c.slabFor(t, run.Cell)
 	t.lastPosition++
 	t.lowestWindow = min(t.lowestWindow, run.Window)
-	at, pairs := Place{s.cell, t.lastPosition}, s.counter.pairs
+	at, before := Place{s.cell, t.lastPosition}, s.counter
 	facts := Facts{
 		First: s.nextNumber, Last: s.nextNumber, Written: t.version,
 		ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported,
@@ -108,7 +108,8 @@ func (c *Catalog) addRun(t *Table, run *Run, from origin) {
 	t.runs.sum += xxhash.Sum64(c.buf)
 	total := t.size
 	total.add(run, &facts)
-	c.setSize(t, total, t.pairs+s.counter.pairs-pairs)
+	total.overlaidRows += s.counter.overlaidRows - before.overlaidRows
+	c.setSize(t, total, t.pairs+s.counter.pairs-before.pairs)
 	c.totals.IngestedBytes += run.Bytes
 	t.history.record(t, at.Span())
 	if s.packed.Len() >= maxSlabBytes {

@@ -47,6 +47,13 @@ func (c *Catalog) checkTable(t *Table) error {
 	if files, held := t.garbage.measure(); files != t.garbage.files || held != t.garbage.heldFiles {
 		return fmt.Errorf("it has %d garbage files and %d held, but counts %d and %d", files, held, t.garbage.files, t.garbage.heldFiles)
 	}
+	var keptBytes uint64
+	for _, k := range t.kept {
+		keptBytes += k.bytes()
+	}
+	if bytes := t.garbage.measureBytes(); bytes != t.garbage.bytes || keptBytes != t.keptBytes {
+		return fmt.Errorf("it has %d bytes of garbage and %d for backups, but counts %d and %d", bytes, keptBytes, t.garbage.bytes, t.keptBytes)
+	}
 	if head, ok := t.garbageHead(); ok {
 		_, due := c.dueGarbage.Get(head)
 		if _, blocked := c.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {

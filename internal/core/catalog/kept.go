@@ -44,6 +44,14 @@ func (k keptRuns) count() (n int64) {
 	return n
 }
 
+func (k keptRuns) bytes() (bytes uint64) {
+	_, _, packed := k.parse()
+	for run := range eachRun(packed) {
+		bytes += run.Bytes
+	}
+	return bytes
+}
+
 func (k keptRuns) namedBy(holds []*wire.BackupHold) bool {
 	i, _ := findHold(holds, k.first)
 	return i < len(holds) && holds[i].Number <= k.last
@@ -119,7 +127,7 @@ func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
 	if len(record) > 0 {
 		c.touch(t)
 		k.record = string(record)
-		t.kept = append(t.kept, k)
+		t.kept, t.keptBytes = append(t.kept, k), t.keptBytes+k.bytes()
 	}
 }
 
@@ -167,6 +175,8 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 		output, from, packed := k.parse()
 		c.discard(t, c.leavingRuns.read(packed, nil), output, from)
 		files += int(k.count())
+		c.touch(t)
+		t.keptBytes -= k.bytes()
 	}
 	done = i == len(t.kept)
 	if files > 0 {

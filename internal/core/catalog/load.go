@@ -108,6 +108,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 
 	g := &t.garbage
 	g.collected, g.last, g.held = h.GetCollected(), h.GetCollected(), h.GetHeld()
+	for _, held := range g.held {
+		held.Record = r.upgradeGarbage(c, held.GetRecord())
+	}
 	c.buf = c.buf[:0]
 	for body := r.item(); len(body) > 0; body = r.item() {
 		body = r.upgradeGarbage(c, body)
@@ -122,6 +125,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		g.sum += xxhash.Sum64String(body)
 	}
 	g.files, g.heldFiles = g.measure()
+	g.bytes = g.measureBytes()
 	c.gauges.garbage += int64(g.files)
 	c.gauges.held += int64(g.heldFiles)
 	c.indexGarbage(t)

@@ -156,6 +156,7 @@ func (c *Catalog) tidyMark(t *Table, m *mark, listed bool) (done bool) {
 			runs := c.leavingRuns.read(string(packed), holds[:named])
 			c.discard(t, runs, m.output, m.from)
 			t.runs.splice(first, last, "")
+			runs.overlaidRows = counter.overlaidRows
 			c.setSize(t, t.size.minus(runs.size), t.pairs-counter.pairs)
 		}
 	}

@@ -53,7 +53,10 @@ func (t *tableState) expired(window int64) string {
 }
 
 func (s size) minus(less size) size {
-	return size{s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows, s.untimedRuns - less.untimedRuns}
+	return size{
+		s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows,
+		s.untimedRuns - less.untimedRuns, s.overlaidRows - less.overlaidRows,
+	}
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.

@@ -55,7 +55,8 @@ type tableState struct {
 	garbage     garbageLog
 	builds      []string // The catalog's, as of the last job to commit here.
 	imports
-	kept []keptRuns // Images share it, so it is only appended to or replaced.
+	kept      []keptRuns // Images share it, so it is only appended to or replaced.
+	keptBytes uint64
 
 	size size
 	// The backlog, as a pairCounter counts it.
@@ -63,7 +64,7 @@ type tableState struct {
 	jobs, quarantined int64
 }
 
-type size struct{ runs, files, bytes, rows, untimedRuns uint64 }
+type size struct{ runs, files, bytes, rows, untimedRuns, overlaidRows uint64 }
 
 func (s *size) add(run *Run, facts *Facts) {
 	s.runs++
@@ -89,6 +90,14 @@ func (t *tableState) Merging() bool { return !t.mergingPaused && !t.dropped }
 
 // Backlog returns about how many runs merging will still remove.
 func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
+
+// AddSizes adds the table's part to the sizes in a shard's status.
+func (t *tableState) AddSizes(to *tampv1.ShardStatus) {
+	to.Bytes += t.size.bytes
+	to.OverlaidRows += t.size.overlaidRows
+	to.GarbageBytes += t.garbage.bytes
+	to.BackupBytes += t.keptBytes
+}
 
 // Bytes returns the size of the table's live files.
 func (t *tableState) Bytes() uint64 { return t.size.bytes }
@@ -157,6 +166,7 @@ func (t *tableState) Info() *tampv1.Table {
 		Id: t.table, Incarnation: t.incarnation, Spec: t.spec, Version: t.version,
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
+		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.bytes, BackupBytes: t.keptBytes,
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
 		Importing:          t.importing, UnneededFiles: t.unneeded.files,
@@ -177,6 +187,7 @@ func (t *tableState) measure() (s size, pairs int64) {
 		s.add(run, &facts)
 		counter.see(t, run.Cell, run.Bytes, &facts)
 	}
+	s.overlaidRows = counter.overlaidRows
 	return s, counter.pairs
 }
 
@@ -188,6 +199,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 		s.add(&runs[i], &facts)
 		counter.see(t, runs[i].Cell, runs[i].Bytes, &facts)
 	}
+	s.overlaidRows = counter.overlaidRows
 	return s, counter.pairs
 }
 

@@ -51,7 +51,7 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 	}
 	t.unneeded.trim(through, func(_ uint64, body string) {
 		record := parseGarbage(body)
-		b := c.beginGarbage(record.output, record.from)
+		b := c.beginGarbage(0, record.output, record.from) // Their sizes are not kept.
 		for _, path := range record.files {
 			b = appendString(appendOrigin(b, released), path)
 			t.unneeded.files--

@@ -53,7 +53,7 @@ func (r *snapshotReader) upgradeTable(c *Catalog, h *wire.TableHeader) {
 }
 
 // upgradeGarbage replaces a record's deadline by its time of removal, which level 0 did not keep. What was due
-// stays due. The rest counts as removed now, and so waits at most one more delay.
+// stays due. The rest counts as removed now, and so waits at most one more delay. Its size was not kept either, and counts as 0.
 func (r *snapshotReader) upgradeGarbage(c *Catalog, body []byte) []byte {
 	if !r.levelZero {
 		return body
@@ -63,7 +63,7 @@ func (r *snapshotReader) upgradeGarbage(c *Catalog, body []byte) []byte {
 	if overdueMs := c.timeMs - dueMs; overdueMs >= 0 {
 		removedMs = c.dueBeforeMs() - overdueMs
 	}
-	return append(binary.AppendVarint(nil, removedMs), body[max(n, 0):]...)
+	return append(append(binary.AppendVarint(nil, removedMs), 0), body[max(n, 0):]...)
 }
 
 // finishUpgrade starts the wait of the dropped tables, which level 0 kept for ever.

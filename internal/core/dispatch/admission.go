@@ -26,7 +26,8 @@ const (
 	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
 	maxGarbageFiles = 250_000_000
 
-	defaultMaxBacklogBytes = 256 << 30
+	// DefaultMaxBacklogBytes is the limit of a policy that gives none.
+	DefaultMaxBacklogBytes = 256 << 30
 
 	retryAfterMs = 200
 )
@@ -113,7 +114,7 @@ func (d *Dispatcher) HoldsBack(t *catalog.Table) bool {
 }
 
 func maxBacklogBytes(t *catalog.Table) uint64 {
-	return cmp.Or(t.Spec().GetPolicy().GetMaxBacklogBytes(), defaultMaxBacklogBytes)
+	return cmp.Or(t.Spec().GetPolicy().GetMaxBacklogBytes(), DefaultMaxBacklogBytes)
 }
 
 // bytesBehind returns the size of the table's blocks that have filled and wait for a slot. The parts of a merge

@@ -44,6 +44,7 @@ func BenchmarkJob(b *testing.B) {
 	claim := &wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}
 	for turn := 0; r.catalog.OpenLeases() > 0 || turn == 0; turn++ {
 		start := time.Now()
+		r.SetTime(r.now)
 		entry := &wire.Entry{Commands: running[turn%2]}
 		for range perEntry {
 			claim.Call++
@@ -64,6 +65,9 @@ func BenchmarkJob(b *testing.B) {
 				b.Fatal(o)
 			}
 		}
+	}
+	if left := r.formats[0].ready.blocks; left > 0 {
+		b.Fatalf("%d jobs were not run", left)
 	}
 	// Stopping the benchmark's own timer would stop the world, and cost this goroutine its caches.
 	b.ReportMetric(float64(serial)/float64(b.N), "ns/op")

@@ -82,8 +82,8 @@ func (t *table) count(n workload) {
 type cells struct {
 	known   map[catalog.Cell]*cell
 	turns   *list.List
-	latest  []*cell // It may also hold cells that are no longer ready.
-	deepest indexedHeap[*cell]
+	latest  []*cell            // It may also hold cells that are no longer ready.
+	deepest indexedHeap[*cell] // Only those with several hints.
 	timers  indexedHeap[*cell]
 }
 
@@ -226,18 +226,19 @@ func (d *Dispatcher) addHint(t *table, c *cell, h hint) {
 	c.hints = append(c.hints, h)
 	t.count(h.workload())
 	d.makeReady(t, c)
-	t.deepest.set(c)
+	if len(c.hints) > 1 {
+		t.deepest.set(c)
+	}
 }
 
 // dropHint drops a ready cell's first hint.
 func (t *table) dropHint(c *cell) {
 	t.count(c.hints[0].workload().negated())
 	c.hints = c.hints[1:]
-	if len(c.hints) == 0 {
-		c.hints = nil
-		t.deepest.remove(c)
-	} else {
+	if len(c.hints) > 1 {
 		t.deepest.set(c)
+	} else {
+		t.deepest.remove(c)
 	}
 }
 
@@ -332,8 +333,11 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 		c.wakesMs = min(c.wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
 	}
 	if c.wakesMs != catalog.Never {
+		wasFirst := c.timerSlot == 1
 		t.timers.set(c)
-		d.timers.set(t)
+		if wasFirst || c.timerSlot == 1 {
+			d.timers.set(t)
+		}
 	} else if c.turn == nil {
 		d.forget(t, c)
 	}
@@ -345,9 +349,11 @@ func (d *Dispatcher) stopTimer(t *table, c *cell) {
 	case t.timers.Len() == 1:
 		d.timers.remove(t)
 		t.timers.remove(c)
-	default:
+	case c.timerSlot == 1:
 		t.timers.remove(c)
 		d.timers.set(t)
+	default:
+		t.timers.remove(c)
 	}
 }
 

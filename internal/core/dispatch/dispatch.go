@@ -65,6 +65,7 @@ type plans struct {
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions  []*wire.Command
 	idleMerges []uint64
+	tidied     map[uint64]bool // Merges that have had their one round for tidying.
 
 	waited time.Duration
 	misses int
@@ -83,6 +84,7 @@ type format struct {
 	forCutters []*table
 
 	ready       workload
+	offered     bool    // The last offer had a job for any worker.
 	tentative   int     // Grants that are planned and not yet settled.
 	recent      float64 // Grants, each fading over rateMemory.
 	behindUntil time.Duration
@@ -111,7 +113,7 @@ func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
-		tables: map[uint64]*table{}, timers: newTableTimers(), retries: newRetries(),
+		tables: map[uint64]*table{}, timers: newTableTimers(), retries: newRetries(), tidied: map[uint64]bool{},
 	}
 	d.catalog.Observe(d)
 	for t := range d.catalog.TablesAfter(0) {
@@ -196,7 +198,9 @@ func (d *Dispatcher) findFormat(name string) (int, bool) {
 // which case it should be asked again after SetTime.
 func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 	for _, f := range d.formats {
-		if c, ok := d.next(f, taker{cuts: true}); ok {
+		c, ok := d.next(f, taker{cuts: true})
+		f.offered = ok
+		if ok {
 			t := c.table
 			offers = append(offers, &wire.Offer{
 				Format: f.name, Jobs: uint32(min(max(1, f.ready.chances()+f.tentative), 1<<30)),

@@ -19,7 +19,8 @@ type rig struct {
 	*Dispatcher
 	calls     uint64
 	rewritten uint64
-	cuts      bool // Its workers honour cut keys.
+	everyStep func() // Called by work, if it is set.
+	cuts      bool   // Its workers honour cut keys.
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {

@@ -187,3 +187,19 @@ func (d *Dispatcher) explainTrouble(t *table, quarantined bool) string {
 func roundUp(d time.Duration) time.Duration {
 	return (max(d, 0) + time.Second - 1).Truncate(time.Second)
 }
+
+// DescribeReady fills in the work that waits only for a slot.
+func (d *Dispatcher) DescribeReady(status *tampv1.ShardStatus) {
+	for _, f := range d.formats {
+		// Cells that nobody has looked at may have no job, so they count only beside one that has.
+		if !f.offered {
+			continue
+		}
+		ready := &tampv1.ReadyWork{
+			Format: f.name, Jobs: uint64(max(1, max(f.ready.blocks, f.ready.readyCells)+f.ready.jobs)), Bytes: uint64(f.ready.blockBytes + f.ready.jobBytes),
+		}
+		status.Ready = append(status.Ready, ready)
+		status.ReadyJobs += ready.Jobs
+		status.ReadyBytes += ready.Bytes
+	}
+}

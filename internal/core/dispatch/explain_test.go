@@ -104,3 +104,28 @@ func BenchmarkStatusOfManyTables(b *testing.B) {
 		})
 	}
 }
+
+func TestReadyWorkCountsJobsAndNotRuns(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for window := range int64(100) {
+		r.ingest("t", window, 5, 5)
+	}
+	r.ingest("t", 100, slices.Repeat([]uint64{7}, 35)...)
+	ready := func() (jobs, bytes uint64) {
+		status := &tampv1.ShardStatus{}
+		r.Offers()
+		r.DescribeReady(status)
+		return status.GetReadyJobs(), status.GetReadyBytes()
+	}
+	if jobs, bytes := ready(); jobs != 3 || bytes != 210 {
+		t.Errorf("%d jobs of %d bytes are ready", jobs, bytes)
+	}
+	r.drain()
+	if jobs, _ := ready(); jobs != 0 {
+		t.Errorf("%d jobs are ready once only resting runs are left", jobs)
+	}
+	r.SetTime(10 * time.Minute)
+	if jobs, _ := ready(); jobs != 101 {
+		t.Errorf("%d jobs are ready once 101 cells are quiet", jobs)
+	}
+}

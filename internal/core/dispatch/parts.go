@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -20,6 +21,8 @@ type partPlanner struct {
 	// The position of the cell's oldest run if the merge may drop tombstones, and otherwise 0.
 	oldest        uint64
 	purge, mayCut bool
+	// The round is only to make fewer files.
+	tidies bool
 }
 
 // firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
@@ -41,6 +44,9 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	}
 	islands := catalog.Islands(runs)
 	parts := p.round(islands)
+	if len(parts) == 0 {
+		parts = p.tidy(islands)
+	}
 	if len(parts) == 1 && parts[0].GetPosition() == 0 &&
 		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey {
 		return nil
@@ -54,6 +60,9 @@ func (d *Dispatcher) RoundEnded(m *catalog.Merge) { d.idleMerges = append(d.idle
 // planNextRound plans the next step of some merges that are between rounds.
 func (d *Dispatcher) planNextRound() {
 	const filesPerStep = 16384
+	if len(d.idleMerges) > 0 {
+		maps.DeleteFunc(d.tidied, func(id uint64, _ bool) bool { return d.catalog.Merge(id) == nil })
+	}
 	for files := 0; len(d.idleMerges) > 0 && files < filesPerStep; d.idleMerges = d.idleMerges[1:] {
 		m := d.catalog.Merge(d.idleMerges[0])
 		if m == nil || !m.BetweenRounds() {
@@ -61,12 +70,16 @@ func (d *Dispatcher) planNextRound() {
 		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
-		if !state.GetEnding() {
-			p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && state.GetRounds() < maxCutRounds}
-			if state.GetMayDropTombstones() {
-				p.oldest = m.Span().First
-			}
+		p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && state.GetRounds() < maxCutRounds}
+		if state.GetMayDropTombstones() {
+			p.oldest = m.Span().First
+		}
+		switch {
+		case !state.GetEnding():
 			round.Parts = p.round(catalog.Islands(m.Runs()))
+		case !d.tidied[m.ID()] && state.GetRounds() > 0 && state.GetRounds() <= maxCutRounds+1:
+			round.Parts = p.tidy(catalog.Islands(m.Runs()))
+			d.tidied[m.ID()] = true
 		}
 		for _, run := range m.Runs() {
 			files += int(run.Facts().Files)
@@ -89,6 +102,33 @@ func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
 	// Islands are in key order, and so are their files, so this leaves each run's parts in key order too.
 	slices.SortStableFunc(parts, func(a, b *wire.Part) int { return cmp.Compare(a.GetPosition(), b.GetPosition()) })
 	return parts
+}
+
+// tidy returns one more round of packs if the files average under half of the target size, as when each pack has lost
+// most of its rows. A small file then joins its neighbour even if that is large.
+func (p *partPlanner) tidy(islands []catalog.Island) []*wire.Part {
+	var files, bytes uint64
+	for i := range islands {
+		if len(islands[i].Files) == 1 {
+			files, bytes = files+1, bytes+islands[i].Bytes
+		}
+	}
+	if files <= 1+2*bytes/p.policy.GetTargetFileBytes() {
+		return nil
+	}
+	p.tidies = true
+	return p.packs(islands)
+}
+
+// leavesOut reports whether an island is in no pack.
+func (p *partPlanner) leavesOut(islands []catalog.Island, i int) bool {
+	if !p.tidies {
+		return p.spares(&islands[i])
+	}
+	small := func(i int) bool {
+		return 0 <= i && i < len(islands) && len(islands[i].Files) == 1 && islands[i].Bytes < p.policy.GetTargetFileBytes()/2
+	}
+	return len(islands[i].Files) > 1 || (!small(i) && !small(i-1) && !small(i+1))
 }
 
 // frees reports whether rewriting an island would drop tombstones. Only a purge rewrites a file just in case.
@@ -172,7 +212,7 @@ func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
 	}
 	for i := range islands {
 		island := &islands[i]
-		if p.spares(island) {
+		if p.leavesOut(islands, i) {
 			endBefore(i)
 			first = i + 1
 			continue

@@ -22,7 +22,8 @@ import (
 // rewritten only when its run grows by half, and a quiet cell's runs are logarithmically few.
 
 const (
-	defaultPurgeMs = 24 * 3600 * 1000
+	// DefaultPurgeMs is the purge period of a policy that gives none.
+	DefaultPurgeMs = 24 * 3600 * 1000
 	// The age of a tombstone that nothing is known of.
 	longAgoMs = math.MinInt64 / 2
 
@@ -33,7 +34,7 @@ const (
 	maxMergePackedBytes = 3 << 20
 )
 
-func purgePeriodMs(p *tampv1.Policy) int64 { return int64(cmp.Or(p.GetPurgeMs(), defaultPurgeMs)) }
+func purgePeriodMs(p *tampv1.Policy) int64 { return int64(cmp.Or(p.GetPurgeMs(), DefaultPurgeMs)) }
 
 // purgeDueMs starts a purge a tenth of its period early, so that it ends in time.
 func purgeDueMs(p *tampv1.Policy, tombstoneMs int64) int64 {

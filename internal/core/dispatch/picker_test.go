@@ -210,3 +210,17 @@ func TestWritersAreHeldBackByBytes(t *testing.T) {
 		t.Fatal("two blocks did not hold the writers back, or one did")
 	}
 }
+
+func TestAMergeThatLosesMostOfItsRowsLeavesFewFiles(t *testing.T) {
+	e := smallEngine(t)
+	for range 2 {
+		e.put(keysFrom(0, 8*fullRows, 1), false)
+	}
+	e.put(slices.DeleteFunc(keysFrom(0, 8*fullRows, 1), func(key int) bool { return key%32 == 0 }), true)
+	e.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{}})
+	e.finishAll()
+	e.mustHold(1)
+	if files := e.table().Info().GetFiles(); files != 2 {
+		t.Errorf("16 rows are in %d files", files)
+	}
+}

@@ -40,7 +40,7 @@ func (c *choice) bytes() uint64 {
 // next finds the job that should start next.
 func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
-	for t := f.queue.first(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.first(by.tables) {
+	for t := f.queue.next(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.next(by.tables) {
 		mayTry := by.failing.mayTry(d.now, t.ID())
 		if mayTry {
 			c, ok = d.nextOf(t, by.cuts)

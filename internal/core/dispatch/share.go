@@ -47,7 +47,9 @@ type queue struct {
 	tickets uint64
 	// The tag at which the last job started. A table that was idle joins here, so it saves up no credit.
 	clock time.Duration
-	pools []pool
+	// How long the job in a busy slot usually takes: an average that is weighted by length. See nextCharge.
+	usualTime time.Duration
+	pools     []pool
 }
 
 func newQueue() queue {
@@ -75,8 +77,30 @@ func (t *table) requeue() {
 func (t *table) takePlace() {
 	q := &t.format.queue
 	q.tickets++
-	t.ticket, t.finish = q.tickets, t.tag+t.weighed(t.usualTime)
+	t.ticket, t.finish = q.tickets, t.tag+t.nextCharge()
 	q.set(t)
+}
+
+// nextCharge is what the table's next job is likely to add to its tag. Without a job of its own to go by, it takes the
+// format's usual one, but less the less work the table has. So a live table that is new to this leader is not
+// left behind all the backfills that are new too.
+func (t *table) nextCharge() time.Duration {
+	if t.usualTime != 0 {
+		return t.weighed(t.usualTime)
+	}
+	guess := t.weighed(t.format.queue.usualTime)
+	return guess - guess/time.Duration(max(1, t.ready.chances()))
+}
+
+// next returns the table of a pool that is next to be served, or nil. It moves back those whose place rests on a
+// guess that has since proved too low.
+func (q *queue) next(pool string) *table {
+	t := q.first(pool)
+	for t != nil && t.usualTime == 0 && t.finish < t.tag+t.nextCharge()*7/8 {
+		t.takePlace()
+		t = q.first(pool)
+	}
+	return t
 }
 
 func (t *table) weighed(d time.Duration) time.Duration {
@@ -116,6 +140,9 @@ func (t *table) correct(took time.Duration) {
 // AttemptEnded implements catalog.Observer.
 func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 	t, took := d.table(j.Table), max(time.Millisecond, time.Duration(end.TookMs)*time.Millisecond)
+	if q := &t.format.queue; end.Committed {
+		q.usualTime += time.Duration(float64(took-q.usualTime) * float64(took) / float64(took+4*q.usualTime))
+	}
 	switch {
 	case end.Committed && t.usualTime == 0:
 		t.usualTime, t.usualBytes = took, j.Bytes()

@@ -27,6 +27,9 @@ func (r *rig) work(slots int, lasting time.Duration, takes map[string]time.Durat
 	var running []attempt
 	done := map[string]int{}
 	for end := r.now + lasting; r.now < end; r.pass(10 * time.Millisecond) {
+		if r.everyStep != nil {
+			r.everyStep()
+		}
 		running = slices.DeleteFunc(running, func(a attempt) bool {
 			if a.ends <= r.now {
 				r.merge(a.job)
@@ -124,5 +127,29 @@ func TestAResultThatIsTooLargeGetsALargerTarget(t *testing.T) {
 	r.merge(r.start())
 	if got := r.start().GetLease().GetTable().GetPolicy().GetTargetFileBytes(); got != 1000 {
 		t.Fatalf("the next job's target is %d", got)
+	}
+}
+
+func TestALiveTableIsNotStarvedByManyThatStartToBackfill(t *testing.T) {
+	names, takes := []string{"t"}, map[string]time.Duration{"t": 50 * time.Millisecond}
+	for i := range 40 {
+		names = append(names, fmt.Sprint("old", i))
+		takes[names[i+1]] = 2*time.Second + time.Duration(i*7%40)*100*time.Millisecond
+	}
+	r := newRig(t, nil, names...)
+	for _, name := range names[1:] {
+		r.ingest(name, 0, ones(90)...)
+	}
+	var deepest uint64
+	r.everyStep = func() {
+		if r.now%(100*time.Millisecond) == 0 {
+			r.ingest("t", 0, 1)
+			deepest = max(deepest, r.runs())
+		}
+	}
+	r.work(4, 90*time.Second, takes)
+	// 60 runs arrive during the longest job.
+	if deepest > 60+20 {
+		t.Errorf("the live table reached %d runs", deepest)
 	}
 }

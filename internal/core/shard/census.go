@@ -16,15 +16,17 @@ type census struct {
 	validUntil                    time.Duration
 	mergingPaused, deletingPaused uint64
 	restingRuns                   uint64
+	sizes                         *tampv1.ShardStatus
 }
 
 func (s *Shard) takeCensus(now time.Duration) {
 	if now < s.census.validUntil {
 		return
 	}
-	c := census{validUntil: now}
+	c := census{validUntil: now, sizes: &tampv1.ShardStatus{}}
 	for t := range s.catalog.TablesAfter(0) {
 		c.validUntil += censusLifePerTable
+		t.AddSizes(c.sizes)
 		if t.Dropped() {
 			continue
 		}
@@ -48,6 +50,8 @@ func (s *Shard) takeCensus(now time.Duration) {
 
 func (c *census) describe(status *tampv1.ShardStatus) {
 	status.MergingPausedTables, status.DeletingPausedTables, status.RestingBacklogRuns = c.mergingPaused, c.deletingPaused, c.restingRuns
+	status.Bytes, status.OverlaidRows = c.sizes.GetBytes(), c.sizes.GetOverlaidRows()
+	status.GarbageBytes, status.BackupBytes = c.sizes.GetGarbageBytes(), c.sizes.GetBackupBytes()
 }
 
 // A replay is the applying, after a restart, of the log that a replica already had.

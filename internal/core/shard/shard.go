@@ -141,6 +141,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		s.census.describe(status)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
+		s.dispatcher.DescribeReady(status)
 		for _, offer := range s.leader.doors[0].offered {
 			if !offer.GetNeedsCuts() {
 				status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())

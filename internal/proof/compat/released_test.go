@@ -8,7 +8,10 @@ import (
 )
 
 // These describe a table in ways that the release which wrote the fixtures did not.
-var laterFields = []protoreflect.FullName{"tamp.v1.Table.untimed_runs", "tamp.v1.Retention.paused", "tamp.v1.Table.held_by_backup_unix_ms"}
+var laterFields = []protoreflect.FullName{
+	"tamp.v1.Table.overlaid_rows", "tamp.v1.Table.garbage_bytes", "tamp.v1.Table.backup_bytes",
+	"tamp.v1.Table.untimed_runs", "tamp.v1.Retention.paused", "tamp.v1.Table.held_by_backup_unix_ms",
+}
 
 // released returns a copy of a message without the later fields.
 func released[M proto.Message](m M) M {

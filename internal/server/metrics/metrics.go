@@ -103,10 +103,14 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("tables", "Tables.", float64(shard.Tables))
 	s.gauge("files", "Live files.", float64(shard.Files))
-	s.gauge("backlog_runs", "Runs that merging can still remove.", float64(shard.BacklogRuns))
+	s.gauge("backlog_runs", "About how many runs merging will still remove.", float64(shard.BacklogRuns))
 	s.gauge("resting_backlog_runs", "The part of the backlog in tables that are paused, or have no job running or ready.", float64(shard.RestingBacklogRuns))
+	s.gauge("live_bytes", "The size of the live files.", float64(shard.Bytes))
+	s.gauge("overlaid_rows", "Rows above the oldest run of a newest-wins cell. At most this many rows are dead.", float64(shard.OverlaidRows))
+	s.gauge("garbage_bytes", "The size of the replaced files that are not yet deleted.", float64(shard.GarbageBytes))
+	s.gauge("backup_bytes", "The size of the replaced files that are kept because a backup names them.", float64(shard.BackupBytes))
 	s.gauge("running_jobs", "Jobs with an open lease.", float64(shard.RunningJobs))
-	s.gauge("waiting_jobs", "Jobs between attempts.", float64(shard.WaitingJobs))
+	s.gauge("waiting_jobs", "Jobs between attempts, and parts of merges that are yet to start.", float64(shard.WaitingJobs))
 	s.gauge("failing_jobs", "Jobs that have failed three times or more.", float64(shard.FailingJobs))
 	s.gauge("quarantined_runs", "Runs that are set aside for a bad file.", float64(shard.QuarantinedRuns))
 	s.gauge("open_leases", "Attempts, ingests and pins.", float64(shard.OpenLeases))
@@ -119,6 +123,10 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
 	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(int(replicas)-1-len(shard.KeepingUp)))
+	for _, ready := range shard.Ready {
+		s.with("format", ready.Format).gauge("ready_jobs", "About how many jobs of this format wait only for a slot. Absent if none does.", float64(ready.Jobs))
+		s.with("format", ready.Format).gauge("ready_bytes", "About how many bytes those jobs will read.", float64(ready.Bytes))
+	}
 	for _, format := range shard.ReadyFormats {
 		s.with("format", format).gauge("job_ready", "1 if a job of this format could start now. Otherwise absent.", 1)
 	}

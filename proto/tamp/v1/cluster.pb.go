@@ -660,6 +660,16 @@ type ShardStatus struct {
 	DeletingPausedTables uint64 `protobuf:"varint,122,opt,name=deleting_paused_tables,json=deletingPausedTables,proto3" json:"deleting_paused_tables,omitempty"`
 	// The part of the backlog that is not merging now: that of tables which are paused, or have no job running or ready.
 	RestingBacklogRuns uint64 `protobuf:"varint,123,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
+	// Only the leader knows these four, as of the last request for its detail. They are sums of the tables' figures.
+	Bytes        uint64 `protobuf:"varint,70,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	OverlaidRows uint64 `protobuf:"varint,71,opt,name=overlaid_rows,json=overlaidRows,proto3" json:"overlaid_rows,omitempty"`
+	GarbageBytes uint64 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	BackupBytes  uint64 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
+	// About how many jobs wait only for a slot, and the size of their inputs. Only the leader knows.
+	ReadyJobs  uint64 `protobuf:"varint,74,opt,name=ready_jobs,json=readyJobs,proto3" json:"ready_jobs,omitempty"`
+	ReadyBytes uint64 `protobuf:"varint,75,opt,name=ready_bytes,json=readyBytes,proto3" json:"ready_bytes,omitempty"`
+	// The same for each format that has any.
+	Ready []*ReadyWork `protobuf:"bytes,76,rep,name=ready,proto3" json:"ready,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
@@ -982,6 +992,55 @@ func (x *ShardStatus) GetRestingBacklogRuns() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetOverlaidRows() uint64 {
+	if x != nil {
+		return x.OverlaidRows
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBackupBytes() uint64 {
+	if x != nil {
+		return x.BackupBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetReadyJobs() uint64 {
+	if x != nil {
+		return x.ReadyJobs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetReadyBytes() uint64 {
+	if x != nil {
+		return x.ReadyBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetReady() []*ReadyWork {
+	if x != nil {
+		return x.Ready
+	}
+	return nil
+}
+
 func (x *ShardStatus) GetFailingJobs() uint64 {
 	if x != nil {
 		return x.FailingJobs
@@ -1059,6 +1118,66 @@ func (x *ShardStatus) GetDiverged() []uint64 {
 	return nil
 }
 
+type ReadyWork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
+	Jobs          uint64                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadyWork) Reset() {
+	*x = ReadyWork{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadyWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadyWork) ProtoMessage() {}
+
+func (x *ReadyWork) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
+func (*ReadyWork) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadyWork) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *ReadyWork) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *ReadyWork) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Two replicas of one shard and incarnation that have the same number must have the same digest.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,7 +1189,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1201,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1214,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetNumber() uint64 {
@@ -1156,7 +1275,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1287,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1300,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1345,7 +1464,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1476,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1489,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resource) GetName() string {
@@ -1416,7 +1535,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1547,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1560,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1499,7 +1618,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1630,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1643,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1572,7 +1691,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1703,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1716,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Worker) GetName() string {
@@ -1683,7 +1802,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1814,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1827,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1736,7 +1855,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1867,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1880,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -1813,7 +1932,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1944,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1957,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -1963,7 +2082,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2094,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2107,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -2069,7 +2188,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
-	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xea\r\n" +
+	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xd7\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2112,7 +2231,16 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\treplaying\x18x \x01(\bR\treplaying\x122\n" +
 	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
 	"\x16deleting_paused_tables\x18z \x01(\x04R\x14deletingPausedTables\x120\n" +
-	"\x14resting_backlog_runs\x18{ \x01(\x04R\x12restingBacklogRuns\x12!\n" +
+	"\x14resting_backlog_runs\x18{ \x01(\x04R\x12restingBacklogRuns\x12\x14\n" +
+	"\x05bytes\x18F \x01(\x04R\x05bytes\x12#\n" +
+	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
+	"\rgarbage_bytes\x18H \x01(\x04R\fgarbageBytes\x12!\n" +
+	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\x12\x1d\n" +
+	"\n" +
+	"ready_jobs\x18J \x01(\x04R\treadyJobs\x12\x1f\n" +
+	"\vready_bytes\x18K \x01(\x04R\n" +
+	"readyBytes\x12(\n" +
+	"\x05ready\x18L \x03(\v2\x12.tamp.v1.ReadyWorkR\x05ready\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
@@ -2125,7 +2253,11 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x125\n" +
 	"\vcheckpoints\x18< \x03(\v2\x13.tamp.v1.CheckpointR\vcheckpoints\x12\x1a\n" +
-	"\bdiverged\x18= \x03(\x04R\bdiverged\"<\n" +
+	"\bdiverged\x18= \x03(\x04R\bdiverged\"M\n" +
+	"\tReadyWork\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -2251,7 +2383,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),      // 1: tamp.v1.FindingKind
@@ -2261,18 +2393,19 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),        // 5: tamp.v1.Member
 	(*Genesis)(nil),       // 6: tamp.v1.Genesis
 	(*ShardStatus)(nil),   // 7: tamp.v1.ShardStatus
-	(*Checkpoint)(nil),    // 8: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),    // 9: tamp.v1.NodeStatus
-	(*Resource)(nil),      // 10: tamp.v1.Resource
-	(*NodeDetail)(nil),    // 11: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 12: tamp.v1.Histogram
-	(*Worker)(nil),        // 13: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 14: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 15: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 16: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 17: tamp.v1.MemberStatus
-	(*History)(nil),       // 18: tamp.v1.History
-	(*Table)(nil),         // 19: tamp.v1.Table
+	(*ReadyWork)(nil),     // 8: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),    // 9: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),    // 10: tamp.v1.NodeStatus
+	(*Resource)(nil),      // 11: tamp.v1.Resource
+	(*NodeDetail)(nil),    // 12: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 13: tamp.v1.Histogram
+	(*Worker)(nil),        // 14: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 15: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 16: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 17: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 18: tamp.v1.MemberStatus
+	(*History)(nil),       // 19: tamp.v1.History
+	(*Table)(nil),         // 20: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2280,36 +2413,37 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	5,  // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	8,  // 5: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	6,  // 6: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	3,  // 7: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 8: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	18, // 9: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	11, // 10: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 11: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	13, // 12: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	19, // 13: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 14: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 15: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 16: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 17: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	19, // 18: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 19: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 20: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 21: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 22: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	7,  // 23: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 24: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 25: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	19, // 26: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	18, // 27: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	14, // 28: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	9,  // 29: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 5: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	9,  // 6: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	6,  // 7: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	3,  // 8: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 9: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	19, // 10: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 11: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	14, // 13: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	20, // 14: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	13, // 15: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	13, // 16: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	13, // 17: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	15, // 18: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	20, // 19: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	16, // 20: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 21: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 22: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	18, // 23: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	7,  // 24: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 25: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	14, // 26: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	20, // 27: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	19, // 28: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	15, // 29: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	10, // 30: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2325,7 +2459,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -376,7 +376,12 @@ type Table struct {
 	// Ids and versions may be given again after a restore or an override, which changes this.
 	Incarnation uint32 `protobuf:"fixed32,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
-	UntimedRuns   uint64 `protobuf:"varint,70,opt,name=untimed_runs,json=untimedRuns,proto3" json:"untimed_runs,omitempty"`
+	UntimedRuns uint64 `protobuf:"varint,70,opt,name=untimed_runs,json=untimedRuns,proto3" json:"untimed_runs,omitempty"`
+	// In a newest-wins table, the rows above each cell's oldest run. At most this many rows are overwritten or deleted.
+	OverlaidRows uint64 `protobuf:"varint,71,opt,name=overlaid_rows,json=overlaidRows,proto3" json:"overlaid_rows,omitempty"`
+	// The size of garbage_files, and of the replaced files that stay because a backup names them.
+	GarbageBytes  uint64 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	BackupBytes   uint64 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +559,27 @@ func (x *Table) GetIncarnation() uint32 {
 func (x *Table) GetUntimedRuns() uint64 {
 	if x != nil {
 		return x.UntimedRuns
+	}
+	return 0
+}
+
+func (x *Table) GetOverlaidRows() uint64 {
+	if x != nil {
+		return x.OverlaidRows
+	}
+	return 0
+}
+
+func (x *Table) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *Table) GetBackupBytes() uint64 {
+	if x != nil {
+		return x.BackupBytes
 	}
 	return 0
 }
@@ -1223,7 +1249,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xa0\x05\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\x8d\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1247,7 +1273,10 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +
 	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
-	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\"|\n" +
+	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
+	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
+	"\rgarbage_bytes\x18H \x01(\x04R\fgarbageBytes\x12!\n" +
+	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

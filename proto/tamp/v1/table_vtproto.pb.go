@@ -223,6 +223,27 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.BackupBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.GarbageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.OverlaidRows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverlaidRows))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UntimedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedRuns))
 		i--
@@ -1039,6 +1060,15 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.UntimedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedRuns))
+	}
+	if m.OverlaidRows != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverlaidRows))
+	}
+	if m.GarbageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
+	if m.BackupBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupBytes))
 	}
 	if m.HeldByBackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldByBackupUnixMs))
@@ -2162,6 +2192,63 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntimedRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverlaidRows", wireType)
+			}
+			m.OverlaidRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverlaidRows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupBytes", wireType)
+			}
+			m.BackupBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
