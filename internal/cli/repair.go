@@ -96,6 +96,9 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 				return fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", pair[0], c.Pairs[0])
 			}
 		}
+		if run, err = quarantinedPart(ctx, conn, c.Table, run, copies); err != nil {
+			return err
+		}
 		store, ingest, err := conn.beginIngest(ctx, c.Table)
 		if err != nil {
 			return err
@@ -119,10 +122,28 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 		defer cancel()
 		version, err := ingest.Replace(commitCtx, c.Pairs[0], files...)
 		if err == nil {
-			fmt.Fprintf(out.stdout, "Replaced the run of %s, at version %d.\n", plural(len(files), "file"), version)
+			fmt.Fprintf(out.stdout, "Replaced %s, at version %d.\n", plural(len(files), "file"), version)
 		}
 		return err
 	})
+}
+
+// quarantinedPart returns the files of a run that must be written afresh. In a large run only the bad file is
+// quarantined, and it can be replaced alone.
+func quarantinedPart(ctx context.Context, conn *connection, table string, run *tampv1.Run, copies map[string]string) (*tampv1.Run, error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	failing, err := conn.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})
+	for _, status := range failing.GetJobs() {
+		if status.GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
+			continue
+		}
+		part := status.GetJob().GetInputs()[0]
+		if len(copies) == 1 && len(part.GetFiles()) == 1 && copies[part.GetFiles()[0].GetPath()] != "" {
+			return part, nil
+		}
+	}
+	return run, err
 }
 
 var plainExtension = regexp.MustCompile(`^\.[A-Za-z0-9]{1,16}$`)
