@@ -228,7 +228,7 @@ func (c *tableMergeCmd) Run(ctx context.Context, out *console) error {
 		if _, err := conn.AlterTable(ctx, request); err != nil {
 			return err
 		}
-		fmt.Fprintln(out.stdout, `Merging starts as workers are free. "tamp status TABLE" shows the backlog.`)
+		fmt.Fprintln(out.stdout, `The merge is requested. "tamp status TABLE" says whether it is under way, and what it waits for or leaves alone.`)
 		return nil
 	})
 }

@@ -78,7 +78,7 @@ type tableReplaceFileCmd struct {
 }
 
 func (*tableReplaceFileCmd) Help() string {
-	return "The quarantined run is written afresh, from the copies and its other files, and takes the old one's place. A copy must have the old file's digest or checksum."
+	return "The quarantined run is written afresh, from the copies and its other files, and takes the old one's place. In a large run, only the bad file is. A copy must have the old file's digest or checksum."
 }
 
 func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {

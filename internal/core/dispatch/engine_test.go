@@ -30,6 +30,8 @@ type engine struct {
 	// How its mergers and writers fall short.
 	ignoresCuts, countsNoTombstones bool
 
+	replaces string // What its next commit replaces.
+
 	ingested, largestJob uint64
 }
 
@@ -67,7 +69,7 @@ func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (by
 		f.MaxKey, f.Rows, f.Bytes, bytes = key, f.Rows+1, f.Bytes+size, bytes+size
 		e.objects[f.Path] = append(e.objects[f.Path], r)
 	}
-	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), Runs: []*tampv1.Run{run}, Drops: drops}
+	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), Runs: []*tampv1.Run{run}, Drops: drops, Replaces: e.replaces}
 	e.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
 	return bytes
 }

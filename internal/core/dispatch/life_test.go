@@ -141,3 +141,26 @@ func BenchmarkFollow(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLead times how long a new leader takes to find all the work in a shard, and the longest step of that.
+func BenchmarkLead(b *testing.B) {
+	for name, runsInCell := range map[string]int{"deep cells": 1000, "cells at rest": 2} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, &tampv1.Policy{MaxBacklogRuns: 1 << 40}, "t")
+			for window := range 1_000_000 / runsInCell {
+				r.ingest("t", int64(window), append([]uint64{100}, ones(runsInCell-1)...)...)
+			}
+			var longest time.Duration
+			for b.Loop() {
+				r.lead()
+				for more := true; more; {
+					began := time.Now()
+					r.SetTime(r.now + time.Hour)
+					_, more = r.Offers()
+					longest = max(longest, time.Since(began))
+				}
+			}
+			b.ReportMetric(float64(longest.Microseconds())/1000, "longest-step-ms")
+		})
+	}
+}

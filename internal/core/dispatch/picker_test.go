@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -222,5 +223,52 @@ func TestAMergeThatLosesMostOfItsRowsLeavesFewFiles(t *testing.T) {
 	e.mustHold(1)
 	if files := e.table().Info().GetFiles(); files != 2 {
 		t.Errorf("16 rows are in %d files", files)
+	}
+}
+
+func TestAQuarantinedFileOfALargeRunIsReplacedAloneOrWithItsRun(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		e := smallEngine(t)
+		e.put(keysFrom(0, 4*fullRows, 2), false)
+		e.put(keysFrom(1, 4*fullRows, 2), false)
+		var bad *tampv1.File
+		for _, worker := range []string{"w1", "w2"} {
+			job := e.grant(e.plan(worker))
+			bad = inputs(job)[0].GetFiles()[0]
+			e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.GetPath())
+		}
+		rows := e.objects[bad.GetPath()]
+		for _, run := range e.list() {
+			if whole && slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return f.GetPath() == bad.GetPath() }) {
+				rows, _ = e.read([]*tampv1.Run{run}, false)
+			}
+		}
+		e.replaces = bad.GetPath()
+		e.store(e.apply(beginIngest("t")), rows, nil)
+		e.replaces = ""
+		delete(e.objects, bad.GetPath())
+		e.finishAll()
+		e.mustHold(1)
+	}
+}
+
+func TestImportedFullRunsAreRewrittenOnlyWhereThatFreesRows(t *testing.T) {
+	for rule, want := range map[tampv1.MergeRule]uint64{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY: 21, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS: 2} {
+		r := newRig(t, nil)
+		r.cuts = true
+		spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: rule}
+		id := r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()
+		request := &tampv1.ImportRequest{Table: "t", Id: id}
+		for i, size := range slices.Concat(slices.Repeat([]uint64{1 << 30}, 20), ones(25)) {
+			f := &tampv1.File{Path: fmt.Sprint("old/", i), Bytes: size, Rows: size, Tombstones: new(uint64)}
+			request.Runs = append(request.Runs, &tampv1.Run{Files: []*tampv1.File{f}})
+		}
+		r.apply(&wire.Command{Op: &wire.Command_Import{Import: request}})
+		r.alterNow(&tampv1.AlterTableRequest{MergingPaused: new(false)})
+		r.drain()
+		r.SetTime(24 * time.Hour)
+		if r.drain(); r.runs() != want {
+			t.Errorf("%v: %d runs are left, not %d", rule, r.runs(), want)
+		}
 	}
 }

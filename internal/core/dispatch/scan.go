@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// One step of the loop reads this many runs, which takes about a millisecond.
-	scanStepRuns = 4096
+	// One step of the loop reads this many runs, which takes a few milliseconds at most.
+	scanStepRuns = 2048
 	// Tables take turns of this many, so that a huge one keeps no other waiting.
 	scanTurnRuns = 1024
 )
