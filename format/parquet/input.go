@@ -24,6 +24,8 @@ type input struct {
 	// groups leaves out those that have no rows.
 	groups []footer.RowGroup
 	rows   int64
+	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
+	densestRow int64
 	// found gains the rows, keys and digest that a pass finds.
 	found *tampv1.File
 }
@@ -84,17 +86,17 @@ func (in *input) bytesPerRow() (most int64) {
 			most = max(most, (chunk.TotalUncompressedSize+itemBytes*chunk.NumValues)/group.NumRows)
 		}
 	}
-	return max(most, itemBytes)
+	return max(most, itemBytes, in.densestRow)
 }
 
-// blame names the file as bad, if it is one of a job's and the worker's own disk was not at fault.
+// blame names the file as bad, if it is one of a job's and the worker's own disk or memory was not at fault.
 func (in *input) blame(err error) error { return blame(in.declared, err) }
 
 func blame(file *tampv1.File, err error) error {
 	if errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, format.ErrUnsupported) {
 		err = fmt.Errorf("%w: %w", format.ErrUnsupported, err)
 	}
-	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil || file == nil {
+	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil || file == nil || errors.Is(err, column.ErrTooManyItems) {
 		return err
 	}
 	return &worker.BadInputError{Path: file.Path, Err: err}

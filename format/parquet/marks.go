@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	footer "github.com/parquet-go/parquet-go/format"
@@ -44,6 +45,10 @@ func (in *input) declaration() (*columns.Options, error) {
 
 func (s *schema) checkColumns() (err error) {
 	s.root.walk(func(n *node) {
+		// Declarations are JSON, which would change other bytes.
+		if !utf8.ValidString(n.Name) || n.isLeaf() && !utf8.ValidString(n.text()) {
+			err = fmt.Errorf("the name or the type of its column %q is not UTF-8", n.path)
+		}
 		if annotated[*footer.VariantType](n) && len(n.children) > 2 {
 			err = fmt.Errorf("its column %q is a shredded VARIANT, whose layout follows each file's values; store it as JSON text", n.path)
 		}

@@ -23,6 +23,8 @@ const (
 	fewColumns = 16
 	// What a pass needs beside its readers: a window's order, and the vectors and pages of a batch.
 	passBytes = 32 << 20
+	// An item of a batch is held several times over, in vectors that grow by doubling.
+	listItemBytes = 100
 	// About what a chunk's part of a footer takes in memory.
 	chunkMetadataBytes = 700
 )
@@ -43,11 +45,15 @@ func (p *pass) survey(in *input) (n need, err error) {
 		a := newAdapter(in.schema, c.leaf)
 		var most int64
 		for group := 0; a.hasValues && group < len(in.groups); group++ {
-			memory, err := c.plan.Inputs.Survey(&a.source.stored, in.data, in.chunk(group, a.source))
+			cost, err := c.plan.Inputs.Survey(&a.source.stored, in.data, in.chunk(group, a.source))
 			if err != nil {
 				return need{}, fmt.Errorf("reading column %q: %w", a.source.path, err)
 			}
-			most = max(most, memory)
+			most = max(most, cost.Memory)
+			// Batches are sized by averages. They must not take all of a large chunk if its large values lie together.
+			if cost.Bytes > passBytes {
+				in.densestRow = max(in.densestRow, cost.DensestValue*batchBytes/passBytes)
+			}
 		}
 		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
 		if slices.Contains(p.keys, c) {
@@ -88,9 +94,12 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	if p.keepReaders = rows > int64(sizes.windowRows) && total.atOnce <= min(total.inTurn*sizes.openReaderFactor, 2*readerAllowance, j.task.MemoryLimit()/2); p.keepReaders {
 		readers = total.atOnce
 	}
+	p.maxItems = j.maxItems()
 	// A small job needs only a few copies of its own values.
-	return j.task.ReserveMemory(j.ctx, readers+2*chunks*chunkMetadataBytes+min(passBytes, 16*decoded))
+	return j.task.ReserveMemory(j.ctx, readers+2*chunks*chunkMetadataBytes+min(passBytes, max(16*decoded, 0)))
 }
+
+func (j *job) maxItems() int { return int(min(j.task.MemoryLimit()/listItemBytes, math.MaxInt32)) }
 
 // totalNeed is for reading one file of each run.
 func (j *job) totalNeed(needs map[*input]need) (total need) {
@@ -141,7 +150,7 @@ func (j *job) rewrite(in *input, before need) (after need, _ error) {
 		return err
 	})
 	defer out.close()
-	p.progress = j.task.Progress
+	p.progress, p.maxItems = j.task.Progress, j.maxItems()
 	if err := p.run(); err != nil {
 		return need{}, err
 	}

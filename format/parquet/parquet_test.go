@@ -16,6 +16,7 @@ import (
 	"time"
 
 	pq "github.com/parquet-go/parquet-go"
+	footer "github.com/parquet-go/parquet-go/format"
 	"pgregory.net/rapid"
 
 	"github.com/quarrystone/tamp/format"
@@ -293,6 +294,7 @@ func TestIngestRefusesWithTheCause(t *testing.T) {
 		`new column "w" is INT32 NOT NULL`:                          fileOf(t, extended{}),
 		`lacks column "v"`:                                          fileOf(t, keyed[int64]{}),
 		`"note" is BOOLEAN, but the table's is BYTE_ARRAY/STRING`:   fileOf(t, withNote[bool]{}),
+		"is not UTF-8":             withFooter(t, good, func(m *footer.FileMetaData) { m.Schema[2].Name = "\xee" }),
 		"no rows":                  fileOf[base](t),
 		"not a whole Parquet file": good[:len(good)-1],
 	} {

@@ -47,6 +47,8 @@ type pass struct {
 	cuts format.Cuts
 	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
 	keepReaders bool
+	// maxItems bounds a batch of one column, unless it is 0.
+	maxItems int
 
 	// columns has all the leaves, and keys the sort columns, each once.
 	columns, keys []*passColumn
@@ -332,6 +334,7 @@ func (p *pass) readBatch(c *passColumn, b *batch) error {
 	p.unsorted.Reset()
 	for _, t := range b.takes {
 		cursor := &c.cursors[t.run]
+		cursor.reader.MaxItems = p.maxItems
 		cursor.reader.Recycle()
 		if err := cursor.read(t.in, &p.unsorted, t.rows); err != nil {
 			return err

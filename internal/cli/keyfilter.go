@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // encodeKeys replaces the key flags by the keys that the table stores. Those of a Parquet table are not text, and
@@ -16,7 +18,9 @@ func (f *filterFlags) encodeKeys(ctx context.Context, conn *connection, name str
 	}
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
-	table, err := conn.GetTable(ctx, name)
+	// A backup may have a table that is gone, so the spec comes from a listing, of next to no cells.
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Backup: f.Backup, MinWindow: new(int64(math.MaxInt64))})
+	table := listing.GetTable()
 	if err != nil || table.GetSpec().GetFormat() != parquet.Name {
 		return err
 	}

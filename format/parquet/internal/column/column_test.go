@@ -2,6 +2,7 @@ package column
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -148,7 +149,7 @@ func FuzzReader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind, levels, codecByte byte, data []byte) {
 		leaf, codec := shape(kind, levels, codecByte)
 		chunk := &footer.ColumnMetaData{Codec: codec, TotalCompressedSize: int64(len(data))}
-		if memory, err := new(Usage).Survey(leaf, bytes.NewReader(data), chunk); err != nil || memory > 1<<20 {
+		if cost, err := new(Usage).Survey(leaf, bytes.NewReader(data), chunk); err != nil || cost.Memory > 1<<20 {
 			return
 		}
 		var r Reader
@@ -182,4 +183,15 @@ func withoutChecksums(chunk []byte) (bare []byte) {
 		bare, chunk = slices.Concat(bare, encoded, chunk[n:end]), chunk[end:]
 	}
 	return bare
+}
+
+func TestAListThatIsTooLongIsRefusedBeforeItIsHeld(t *testing.T) {
+	leaf := &Leaf{Type: footer.Int64, Width: 8, MaxDefinition: 1, MaxRepetition: 1}
+	row := Vector{Definitions: bytes.Repeat([]byte{1}, 1000), Repetitions: bytes.Repeat([]byte{1}, 1000), Numbers: make([]uint64, 1000)}
+	row.Repetitions[0] = 0
+	data, err := write(leaf, footer.Zstd, footer.RLEDictionary, &row)
+	r, got := Reader{MaxItems: 999}, Vector{}
+	if err != nil || open(&r, leaf, footer.Zstd, data) != nil || !errors.Is(r.Read(&got, 1), ErrTooManyItems) || got.Len() > 0 {
+		t.Fatalf("%d items were read: %v", got.Len(), err)
+	}
 }

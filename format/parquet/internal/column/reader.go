@@ -14,6 +14,9 @@ import (
 //
 // The texts that it gives stay valid until Recycle.
 type Reader struct {
+	// MaxItems, unless it is 0, is the most that Read lets a vector have. A few bytes can encode a list of any length.
+	MaxItems int
+
 	leaf  *Leaf
 	pages pageSource
 	// The current page's header is at pageOffset. It has items items, of which read have been given out.
@@ -25,6 +28,9 @@ type Reader struct {
 	skipped bool
 	first   int64
 }
+
+// ErrTooManyItems is no fault of the file's.
+var ErrTooManyItems = errors.New("its lists are too long for this worker's memory budget")
 
 // Open starts on a chunk.
 func (r *Reader) Open(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData) error {
@@ -104,6 +110,9 @@ func (r *Reader) Read(v *Vector, rows int) error {
 				return errors.New("it starts in the middle of a row")
 			}
 			n, starts = itemsOfRows(r.repetitions[r.read:], rows-begun)
+		}
+		if r.MaxItems > 0 && v.Len()+n > r.MaxItems {
+			return ErrTooManyItems
 		}
 		if err := r.readItems(v, n); err != nil {
 			return err

@@ -19,9 +19,17 @@ type Usage struct {
 // textBytes is the size of a Text and of a pointer to it.
 const textBytes = 48
 
-// Survey reads the headers of a chunk's pages, and adds them to u. It returns about how much memory a [Reader] of the
-// chunk needs.
-func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData) (memory int64, _ error) {
+// Cost is about what reading a chunk takes.
+type Cost struct {
+	// Memory is what a [Reader] holds.
+	Memory int64
+	// Bytes is the size of all the data pages once they are uncompressed, and DensestValue the most that a value takes
+	// on average in any one of them.
+	Bytes, DensestValue int64
+}
+
+// Survey reads the headers of a chunk's pages, and adds them to u.
+func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData) (cost Cost, _ error) {
 	u.chunks++
 	u.filters += int64(One(chunk.BloomFilterOffset > 0))
 	if uint(chunk.Codec) < uint(len(u.bytes)) {
@@ -35,7 +43,7 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 	var pages pageSource
 	for pages.open(file, chunk); pages.more(); {
 		if err := pages.readHeader(); err != nil {
-			return 0, err
+			return Cost{}, err
 		}
 		n, encoding := pages.values()
 		values, size := int64(n), int64(pages.header.UncompressedPageSize)
@@ -51,12 +59,14 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 		case encoding != footer.Plain:
 			size += size + 8*values // Such a page is decoded whole.
 		}
+		cost.Bytes, cost.DensestValue = cost.Bytes+size, max(cost.DensestValue, size/max(values, 1))
 		if uint(encoding) < uint(len(u.values)) {
 			u.values[encoding] += values
 		}
 		largest = max(largest, size+values*int64(One(leaf.MaxDefinition > 0)+One(leaf.MaxRepetition > 0)))
 	}
-	return dictionary + largest + packed, nil
+	cost.Memory = dictionary + largest + packed
+	return cost, nil
 }
 
 func (u *Usage) uses(encoding footer.Encoding) bool { return u.values[encoding] > 0 }

@@ -15,8 +15,11 @@ const (
 	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
 	pageItems = 1 << 16
 	pageBytes = 512 << 10
-	// Once its dictionary is this large, the rest of a chunk does without.
-	dictionaryBytes = 1 << 20
+	// Once its dictionary is this large, the rest of a chunk does without. One of texts may grow further while its
+	// entries are used usesPerEntry times each, since it joins those of all the inputs.
+	dictionaryBytes     = 1 << 20
+	textDictionaryBytes = 6 << 20
+	usesPerEntry        = 4
 )
 
 // Plan is what a Writer knows of one column, from one chunk to the next.
@@ -142,8 +145,11 @@ func (w *Writer) pageEnd(v *Vector, from int) int {
 }
 
 func (w *Writer) dictionaryIsFull() bool {
-	size := max(len(w.dictionary.data), len(w.dictionary.keys)*w.leaf.Width)
-	return w.encoding == footer.RLEDictionary && size >= dictionaryBytes && w.plan.Categories == nil
+	limit, entries := dictionaryBytes, len(w.dictionary.keys)
+	if w.leaf.HasTexts() && int64(entries*usesPerEntry) <= w.chunk.Metadata.NumValues+int64(w.items) {
+		limit = textDictionaryBytes
+	}
+	return w.encoding == footer.RLEDictionary && max(len(w.dictionary.data), entries*w.leaf.Width) >= limit && w.plan.Categories == nil
 }
 
 func (w *Writer) add(v Vector) {
