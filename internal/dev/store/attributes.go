@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"path/filepath"
-	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -27,44 +25,20 @@ const (
 	usualType = "application/octet-stream"
 )
 
-// attributes stores objects' attributes for versitygw. Those of a new object are the last thing that it writes
-// before it names the file, and a copy or a completion offers no other place for a sync between the two.
+// attributes stores objects' attributes for versitygw, and syncs each new file before it gets its name. So a name never
+// leads to bytes that a power cut could take. The attributes are the last thing that versitygw writes, and a copy or a
+// completion offers no other place for that sync.
 type attributes struct {
 	shortAttributes
 	sync func(staged *os.File) error
-
-	mu sync.Mutex
-	// careful counts, by path, the writes in flight that asked for that sync.
-	careful map[string]int
 }
 
-// syncBeforeNaming has the files that are staged for a path synced before they get it, until done is called.
-func (a *attributes) syncBeforeNaming(path string) (done func()) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.careful[path]++
-	return func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.careful[path]--
-		if a.careful[path] == 0 {
-			delete(a.careful, path)
-		}
-	}
-}
-
-func (a *attributes) StoreAttribute(staged *os.File, bucket, object, name string, value []byte) error {
+func (a attributes) StoreAttribute(staged *os.File, bucket, object, name string, value []byte) error {
 	err := a.shortAttributes.StoreAttribute(staged, bucket, object, name, value)
-	if err != nil || staged == nil || name != etagAttribute && name != uploadAttribute {
-		return err
-	}
-	a.mu.Lock()
-	asked := a.careful[filepath.Join(bucket, object)] > 0
-	a.mu.Unlock()
-	if asked {
+	if err == nil && staged != nil && (name == etagAttribute || name == uploadAttribute) {
 		return a.sync(staged)
 	}
-	return nil
+	return err
 }
 
 // shortAttributes keeps an ordinary object's attributes within the 88 bytes that an ext4 inode has for them.

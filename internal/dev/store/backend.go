@@ -22,30 +22,35 @@ import (
 // backend replaces the calls of versitygw's that make, list or remove objects.
 type backend struct {
 	*posix.Posix
-	attributes *attributes
-	folders    *folders
-	sync       bool
+	// bucket is the one that the store makes, and whose small objects the front serves.
+	bucket  string
+	folders *folders
+	changes changes
+	sync    bool
+	// journal is nil if writes are not synced.
+	journal *journal
 	// These bound the threads that wait for the disk.
-	syncing, listing chan struct{}
-	// naming, by the hash of a path, keeps an object from appearing between a PUT's look for it and that PUT's link.
-	naming [1024]sync.Mutex
+	syncing, listing, reading, writing chan struct{}
 	// completing, by the hash of an upload's id, lets one call at a time complete it.
 	completing [1024]sync.Mutex
 	seed       maphash.Seed
 }
 
-// openBackend also changes the working directory to dir.
-func openBackend(dir string, synced bool) (*backend, error) {
+// openBackend finishes what a crash interrupted. It also changes the working directory to dir.
+func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	b := &backend{
+		bucket:  bucket,
 		folders: newFolders(),
+		changes: changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
 		sync:    synced,
 		syncing: make(chan struct{}, maxDiskCalls),
 		listing: make(chan struct{}, maxDiskCalls),
+		reading: make(chan struct{}, maxDiskCalls),
+		writing: make(chan struct{}, maxStagingCalls),
 		seed:    maphash.MakeSeed(),
 	}
-	b.attributes = &attributes{sync: b.syncStaged, careful: map[string]int{}}
 	var err error
-	b.Posix, err = posix.New(dir, b.attributes, posix.PosixOpts{
+	b.Posix, err = posix.New(dir, attributes{sync: b.syncStaged}, posix.PosixOpts{
 		ValidateBucketNames: true,
 		Concurrency:         maxDiskCalls,
 		IOBufferSize:        64 << 10,
@@ -55,48 +60,48 @@ func openBackend(dir string, synced bool) (*backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b, reopenUploads()
+	return b, errors.Join(reopenUploads(), replayJournals())
 }
 
 func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func(path string) (err error) {
-		naming := &b.naming[maphash.String(b.seed, path)%uint64(len(b.naming))]
-		out, err = func() (s3response.PutObjectOutput, error) {
-			unlock := func() {}
-			defer func() { unlock() }()
-			return b.PutObjectWithPostFunc(ctx, in, func(staged *os.File) error {
-				naming.Lock()
-				unlock = naming.Unlock
-				// A delayed PUT can land after its own retry was acknowledged and committed. It must
-				// not put unsynced bytes in the place of synced ones. A new name risks nothing.
-				if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-					return nil
-				}
-				return b.syncStaged(staged)
-			})
-		}()
+	err = b.publish(in.Bucket, in.Key, func() (err error) {
+		out, err = b.Posix.PutObject(ctx, in)
 		return err
 	})
 	return out, err
 }
 
 func (b *backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func(path string) (err error) {
-		defer b.attributes.syncBeforeNaming(path)()
+	err = b.publish(in.Bucket, in.Key, func() (err error) {
 		out, err = b.Posix.CopyObject(ctx, in)
 		return err
 	})
 	return out, err
 }
 
-// publish runs a write that gives an object its name, and returns once that name is on disk.
-func (b *backend) publish(bucket, key *string, write func(path string) error) error {
+// DeleteBucket keeps the store's own bucket, whose folder holds the journal.
+func (b *backend) DeleteBucket(ctx context.Context, bucket string) error {
+	if bucket == b.bucket {
+		return s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	return b.Posix.DeleteBucket(ctx, bucket)
+}
+
+// publish runs a write of versitygw's that gives an object its name, and returns once that name is on disk.
+func (b *backend) publish(bucket, key *string, write func() error) error {
 	path, err := objectPath(bucket, key)
 	if err != nil {
 		return err
 	}
+	b.changes.begin(path)
+	defer b.changes.end(path)
 	b.folders.hold(path)
-	err = write(path)
+	if b.journal != nil {
+		err = b.journal.forget(path, func() error { return b.syncForgotten(path) })
+	}
+	if err == nil {
+		err = write()
+	}
 	if err == nil && b.sync {
 		err = b.syncObject(path)
 	}
@@ -105,6 +110,14 @@ func (b *backend) publish(bucket, key *string, write func(path string) error) er
 		b.folders.prune(path)
 	}
 	return err
+}
+
+// syncForgotten syncs what is at a path that the journal will no longer vouch for. Its folder may have gone with it.
+func (b *backend) syncForgotten(path string) error {
+	if err := b.syncObject(path); !gone(err) {
+		return err
+	}
+	return nil
 }
 
 func (b *backend) syncStaged(staged *os.File) error {
@@ -137,7 +150,7 @@ func syncPath(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// DeleteObject is not synced: an object that comes back after a power cut is an orphan, and is swept again.
+// DeleteObject does not sync the folder: an object that comes back after a power cut is an orphan, and is swept again.
 func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
 	if in.IfMatch != nil || in.IfMatchSize != nil || in.IfMatchLastModifiedTime != nil {
 		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
@@ -145,11 +158,12 @@ func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
 		return nil, err
 	}
-	path, err := unlink(in.Bucket, in.Key)
+	path, recorded, err := b.remove(in.Bucket, in.Key)
 	if err != nil {
 		return nil, err
 	}
 	b.folders.prune(path)
+	b.settle(recorded)
 	return &s3.DeleteObjectOutput{}, nil
 }
 
@@ -157,41 +171,59 @@ func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
 		return result, err
 	}
-	lastInFolder := map[string]string{}
+	lastInFolder, anyRecorded := map[string]string{}, false
 	for _, object := range in.Delete.Objects {
-		path, err := unlink(in.Bucket, object.Key)
+		path, recorded, err := b.remove(in.Bucket, object.Key)
 		if err != nil {
 			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
 			continue
 		}
-		lastInFolder[filepath.Dir(path)] = path
+		lastInFolder[filepath.Dir(path)], anyRecorded = path, anyRecorded || recorded
 		result.Deleted = append(result.Deleted, types.DeletedObject{Key: object.Key})
 	}
 	for _, path := range lastInFolder {
 		b.folders.prune(path)
 	}
+	b.settle(anyRecorded)
 	return result, nil
 }
 
-// unlink removes an object and leaves its folder. As in S3, removing what is no object succeeds.
-func unlink(bucket, key *string) (path string, err error) {
+// remove deletes an object, and reports whether that queued a record in the journal.
+func (b *backend) remove(bucket, key *string) (path string, recorded bool, err error) {
 	if path, err = objectPath(bucket, key); err != nil {
-		return "", err
+		return "", false, err
 	}
-	if err = syscall.Unlink(path); err == nil {
-		return path, nil
+	b.changes.begin(path)
+	defer b.changes.end(path)
+	err = unlink(path)
+	return path, err == nil && b.journal != nil && b.journal.deleted(path), err
+}
+
+// settle waits for the records of deletes, so that a restart does not bring the objects back. If the journal cannot
+// take them the deletes still succeed, or a full disk could never be emptied.
+func (b *backend) settle(recorded bool) {
+	if recorded {
+		_ = b.journal.flush()
+	}
+}
+
+// unlink removes an object and leaves its folder. As in S3, removing what is no object succeeds.
+func unlink(path string) error {
+	err := syscall.Unlink(path)
+	if err == nil {
+		return nil
 	}
 	if info, statErr := os.Lstat(path); gone(statErr) || statErr == nil && info.IsDir() {
-		return path, nil
+		return nil
 	}
-	return "", err
+	return err
 }
 
 // objectPath refuses keys that are not plain paths, such as "a/", "a//b" and "../a". A file system
 // would give them the name of another key, of a folder, or of something outside the bucket.
 func objectPath(bucket, key *string) (string, error) {
 	path := aws.ToString(bucket) + "/" + aws.ToString(key)
-	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || overwriting.MatchString(filepath.Base(path)) {
+	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || isOverwriting(filepath.Base(path)) {
 		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	return filepath.FromSlash(path), nil

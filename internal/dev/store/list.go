@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -20,6 +21,10 @@ import (
 
 // overwriting matches the name that versitygw gives a new object for a moment, on its way to an old one's.
 var overwriting = regexp.MustCompile(`^\..+\.sgwtmp\.\d+$`)
+
+func isOverwriting(name string) bool {
+	return strings.HasPrefix(name, ".") && overwriting.MatchString(name)
+}
 
 func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
 	page, err := b.list(ctx, in, true)
@@ -77,7 +82,7 @@ func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool
 		aws.ToString(in.Prefix), aws.ToString(in.Delimiter), aws.ToString(in.Marker), aws.ToInt32(in.MaxKeys),
 		func(key string, entry fs.DirEntry) (object s3response.Object, err error) {
 			// No folder is an object here: see objectPath.
-			if entry.IsDir() || overwriting.MatchString(entry.Name()) {
+			if entry.IsDir() || isOverwriting(entry.Name()) {
 				return object, gateway.ErrSkipObj
 			}
 			info, err := entry.Info()

@@ -22,8 +22,7 @@ import (
 // versitygw adds an ETag and this suffix to the name of an upload's folder while it joins the parts.
 const joiningSuffix = ".inprogress"
 
-// UploadPart syncs the part before it has a name, so that a completion after a power cut finds it
-// whole or not at all.
+// UploadPart syncs the part again after its last attribute, so that a completion after a power cut finds it whole or not at all.
 func (b *backend) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
 	return b.UploadPartWithPostFunc(ctx, in, b.syncStaged)
 }
@@ -43,7 +42,7 @@ func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 	turn := &b.completing[maphash.String(b.seed, id)%uint64(len(b.completing))]
 	turn.Lock()
 	defer turn.Unlock()
-	err = b.publish(in.Bucket, in.Key, func(path string) error {
+	err = b.publish(in.Bucket, in.Key, func() error {
 		parts := filepath.Join(bucket, posix.MetaTmpMultipartDir, fmt.Sprintf("%x", sha256.Sum256([]byte(key))), id)
 		if uploadOf(bucket, key) == id {
 			// A crash may have left some of the parts of an upload that was completed.
@@ -53,7 +52,6 @@ func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 		} else if _, err := os.Stat(parts); err != nil {
 			return s3err.GetNoSuchUploadErr(id)
 		}
-		defer b.attributes.syncBeforeNaming(path)()
 		out, version, err = b.Posix.CompleteMultipartUpload(ctx, in)
 		return err
 	})

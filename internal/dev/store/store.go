@@ -1,5 +1,9 @@
 // Package store serves a local folder over S3. It embeds versitygw, and adds what Tamp needs of a
 // store: an acknowledged write is on disk, and a delete never fails a write beside it.
+//
+// Each object is a plain file. A file gets its name only once its bytes would survive a power cut, and a write is
+// acknowledged only once that name would. Small new objects come through the front, and the journal gives them that
+// with one shared sync. Every other request is versitygw's, and its writes sync their own files.
 package store
 
 import (
@@ -20,6 +24,7 @@ import (
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/embedgw"
 	"github.com/versity/versitygw/s3api"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/secret"
 )
@@ -33,6 +38,8 @@ const (
 	maxConnections = 65536
 	// Each call into the file system holds a thread.
 	maxDiskCalls = 128
+	// Making files does not wait for the disk, and more threads would only contend for their folders.
+	maxStagingCalls = 16
 )
 
 // Config describes one store.
@@ -78,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := (meta.XattrMeta{}).Test(cfg.Dir); err != nil {
 		return fmt.Errorf("cannot keep objects in %s: %w; choose a folder on ext4, XFS, Btrfs or APFS", cfg.Dir, err)
 	}
-	files, err := openBackend(cfg.Dir, !cfg.NoSync)
+	files, err := openBackend(cfg.Dir, cfg.Bucket, !cfg.NoSync)
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
 	}
@@ -89,6 +96,24 @@ func Run(ctx context.Context, cfg Config) error {
 		// The live heap is small, and each request makes garbage.
 		debug.SetGCPercent(400)
 	}
+	if cfg.NoSync {
+		return serve(ctx, cfg, address, files)
+	}
+	if files.journal, err = openJournal(filepath.Join(cfg.Bucket, posix.MetaTmpDir)); err != nil {
+		return err
+	}
+	// The last checkpoint comes after the last request.
+	running, ctx := errgroup.WithContext(ctx)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	running.Go(func() error { return files.journal.checkpoints(serving) })
+	running.Go(func() error {
+		defer stop()
+		return serve(ctx, cfg, address, files)
+	})
+	return running.Wait()
+}
+
+func serve(ctx context.Context, cfg Config, address string, files *backend) error {
 	ready := func() {
 		if cfg.Ready != nil {
 			cfg.Ready(address)
@@ -107,7 +132,11 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxConnections:    maxConnections,
 		MaxRequests:       maxRequests,
 		MultipartMaxParts: 10000,
-		S3Options:         []s3api.Option{s3api.WithOnListen(ready), s3api.WithMiddleware("/", finishChunkedBody)},
+		S3Options: []s3api.Option{
+			s3api.WithOnListen(ready),
+			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),
+			s3api.WithMiddleware("/", finishChunkedBody),
+		},
 	})
 }
 

@@ -131,3 +131,13 @@ func TestNoWriteIsAcknowledgedWithoutASync(t *testing.T) {
 		t.Errorf("bytes that were not synced took the place of some that were: %v", err)
 	}
 }
+
+func TestNoWriteThroughTheFrontIsAcknowledgedWithoutASync(t *testing.T) {
+	c, breakDisk := startOnFailingDisk(t)
+	s := tampClient(t, &tampv1.Store{Endpoint: c.EndpointURL().String(), Bucket: storetest.Bucket})
+	write(t, s, "before", []byte("x"))
+	breakDisk()
+	if err := s.Put(t.Context(), "after", strings.NewReader("x"), 1); err == nil {
+		t.Error("it was acknowledged, although no sync can have worked")
+	}
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/versity/versitygw/backend/posix"
+)
+
+// A segment of the journal is the file BUCKET/.sgwtmp/journal-NUMBER-MARKER. It is a series of frames:
+//
+//	frame:   the marker (8 bytes), the length of the records (4), their CRC32C (4), and the records
+//	record:  its kind (1), the lengths of its path (4) and data (4), the path, and the data
+//
+// Numbers are little-endian. A store that stops cleanly leaves no segment.
+const (
+	segmentFormat     = "journal-%016x-%016x"
+	frameHeaderBytes  = 16
+	recordHeaderBytes = 9
+)
+
+func segmentName(number, marker uint64) string { return fmt.Sprintf(segmentFormat, number, marker) }
+
+// The kinds of record.
+const (
+	putRecord    = 'P'
+	deleteRecord = 'D'
+	// The path's object is on disk, or is about to be replaced by a write that syncs for itself.
+	forgetRecord = 'F'
+)
+
+type record struct {
+	kind byte
+	path string
+	data []byte
+}
+
+func (r record) appendTo(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(append(b, r.kind), uint32(len(r.path)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.data)))
+	return append(append(b, r.path...), r.data...)
+}
+
+// sealFrame fills in the header that a frame starts with.
+func sealFrame(frame []byte, marker uint64) {
+	records := frame[frameHeaderBytes:]
+	binary.LittleEndian.PutUint64(frame, marker)
+	binary.LittleEndian.PutUint32(frame[8:], uint32(len(records)))
+	binary.LittleEndian.PutUint32(frame[12:], crc32.Checksum(records, castagnoli))
+}
+
+// cutFrame returns the records of the frame that b starts with, and what follows it.
+func cutFrame(b, marker []byte) (records, rest []byte, ok bool) {
+	if len(b) < frameHeaderBytes || !bytes.HasPrefix(b, marker) {
+		return nil, b, false
+	}
+	size, sum := uint64(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint32(b[12:])
+	if size > uint64(len(b)-frameHeaderBytes) {
+		return nil, b, false
+	}
+	records, rest = b[frameHeaderBytes:][:size], b[frameHeaderBytes:][size:]
+	if crc32.Checksum(records, castagnoli) != sum {
+		return nil, b, false
+	}
+	return records, rest, true
+}
+
+var errDamaged = errors.New("it is damaged")
+
+// readSegment visits the records in order. A bad frame at the end was never synced, and so never acknowledged.
+// One that another frame follows had been synced, and is damage.
+func readSegment(content []byte, marker uint64, visit func(record)) error {
+	start := binary.LittleEndian.AppendUint64(nil, marker)
+	for len(content) > 0 {
+		records, rest, ok := cutFrame(content, start)
+		if !ok && bytes.Contains(content[1:], start) {
+			return errDamaged
+		}
+		if !ok {
+			return nil
+		}
+		for len(records) > 0 {
+			if len(records) < recordHeaderBytes {
+				return errDamaged
+			}
+			kind, body := records[0], records[recordHeaderBytes:]
+			pathBytes, dataBytes := uint64(binary.LittleEndian.Uint32(records[1:])), uint64(binary.LittleEndian.Uint32(records[5:]))
+			if pathBytes+dataBytes > uint64(len(body)) {
+				return errDamaged
+			}
+			visit(record{kind, string(body[:pathBytes]), body[pathBytes:][:dataBytes]})
+			records = body[pathBytes+dataBytes:]
+		}
+		content = rest
+	}
+	return nil
+}
+
+// replayJournals brings every bucket's files up to date with the journal that a crash left, and removes it.
+func replayJournals() error {
+	buckets, err := filepath.Glob(filepath.Join("*", posix.MetaTmpDir))
+	for _, folder := range buckets {
+		err = errors.Join(err, replay(folder))
+	}
+	return err
+}
+
+func replay(folder string) error {
+	names, err := filepath.Glob(filepath.Join(folder, "journal-*"))
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	slices.Sort(names)
+	last := map[string]record{}
+	for _, name := range names {
+		var number, marker uint64
+		_, badName := fmt.Sscanf(filepath.Base(name), segmentFormat, &number, &marker)
+		content, err := os.ReadFile(name)
+		if err = errors.Join(badName, err); err == nil {
+			err = readSegment(content, marker, func(r record) { last[r.path] = r })
+		}
+		if err != nil {
+			return fmt.Errorf("reading %s: %w. Removing every journal-* beside it lets the store start, "+
+				"but if the machine lost power that can lose the objects of the minute before", name, err)
+		}
+	}
+	for _, r := range last {
+		// The bucket's folder may have been renamed.
+		_, key, _ := strings.Cut(r.path, "/")
+		path, err := objectPath(new(filepath.Dir(folder)), &key)
+		if err == nil {
+			err = r.redo(path)
+		}
+		if err != nil {
+			return fmt.Errorf("bringing back %s from the journal: %w", r.path, err)
+		}
+	}
+	dir, err := os.Open(folder)
+	if err != nil {
+		return err
+	}
+	return errors.Join(retire(dir, names...), dir.Close())
+}
+
+// redo makes a path as the record says. It writes nothing if it is so already, which lets a store start on a full disk.
+func (r record) redo(path string) error {
+	if r.kind == forgetRecord {
+		return nil
+	}
+	object := describe(r.data)
+	if r.kind == putRecord && holds(path, object) {
+		return nil
+	}
+	if err := unlink(path); err != nil || r.kind == deleteRecord {
+		return err
+	}
+	staged, err := stageNew(path, object)
+	if errors.Is(err, fs.ErrExist) {
+		// A folder has the name, or an object has that of a folder above. So this object's own write had failed.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer staged.close()
+	return staged.link(path)
+}
+
+func holds(path string, object smallObject) bool {
+	etag, err := shortAttributes{}.RetrieveAttribute(nil, ".", path, etagAttribute)
+	if err != nil || string(etag) != object.etag {
+		return false
+	}
+	data, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(data, object.data)
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+const testMarker = 0x0123456789abcdef
+
+// threeFrames returns a segment with two records in each frame, and where each frame starts.
+func threeFrames() (content []byte, starts []int) {
+	for i := range 3 {
+		frame := make([]byte, frameHeaderBytes)
+		frame = record{putRecord, fmt.Sprint("bucket/", i), []byte("data")}.appendTo(frame)
+		frame = record{kind: deleteRecord, path: "bucket/gone"}.appendTo(frame)
+		sealFrame(frame, testMarker)
+		content, starts = append(content, frame...), append(starts, len(content))
+	}
+	return content, starts
+}
+
+func TestASegmentThatIsCutGivesItsWholeFrames(t *testing.T) {
+	content, starts := threeFrames()
+	for size := range content {
+		records := 0
+		err := readSegment(content[:size], testMarker, func(record) { records++ })
+		if whole, _ := slices.BinarySearch(starts[1:], size+1); err != nil || records != 2*whole {
+			t.Fatalf("%d bytes gave %d records, %v", size, records, err)
+		}
+	}
+}
+
+func TestDamageBeforeTheLastFrameIsNoTornTail(t *testing.T) {
+	content, starts := threeFrames()
+	for at := range starts[2] {
+		damaged := slices.Clone(content)
+		damaged[at] ^= 1
+		if err := readSegment(damaged, testMarker, func(record) {}); !errors.Is(err, errDamaged) {
+			t.Fatalf("a flipped bit in byte %d gave %v", at, err)
+		}
+	}
+}
