@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -37,7 +36,7 @@ type Store struct {
 	// encryption holds the headers that ask the server to encrypt a new object.
 	encryption http.Header
 
-	transport *http.Transport
+	transport *transport
 	signer    *v4.Signer
 	keys      keySource
 	// S3 limits the rates of reads and of writes separately.
@@ -80,14 +79,7 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 		bucket: config.GetBucket(),
 		region: cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		scheme: endpoint.Scheme, host: endpoint.Host, base: "/" + config.GetBucket(),
-		transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
-		},
+		transport: newTransport(),
 		// S3 signs a path as it is sent, where other AWS services escape it a second time.
 		signer:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		timeout:    30 * time.Second,
