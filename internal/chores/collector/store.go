@@ -19,7 +19,7 @@ import (
 
 // The collector paces itself by how many requests it has in flight, so it slows as the store does.
 const (
-	parallelChecks  = 8
+	parallelChecks  = 64
 	parallelDeletes = 4
 	// After so many failed checks in one folder, a round does not ask for its other outputs.
 	maxFailedChecks = 4

@@ -10,8 +10,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -143,13 +145,14 @@ func (f *front) get(ctx fiber.Ctx, path, wanted string) error {
 		if first > last || last-first >= maxFrontRead {
 			return errUnusual
 		}
-		data := make([]byte, last-first+1)
+		data, free := borrow(int(last - first + 1))
+		defer free()
 		if file.readAt(data, first) != nil {
 			return errUnusual
 		}
 		response.SetStatusCode(http.StatusPartialContent)
 		response.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, file.size))
-		response.SetBodyRaw(data)
+		response.SetBody(data)
 	}
 	response.Header.SetContentType(usualType)
 	response.Header.SetLastModified(file.modified)
@@ -172,13 +175,20 @@ func (f *front) put(ctx fiber.Ctx, path string, header http.Header) error {
 	if size <= 0 || size > maxFrontWrite || body == nil || header.Get("Content-Type") != usualType || header.Get(crcHeader) == "" {
 		return errUnusual
 	}
-	data := make([]byte, size)
-	n, err := io.ReadFull(body, data)
-	// If the request is passed on after all, versitygw reads the body from here.
-	utils.ContextKeyBodyReader.Set(ctx, bytes.NewReader(data[:n]))
-	if err != nil {
+	data, free := borrow(size)
+	defer free()
+	if _, err := io.ReadFull(body, data); err != nil {
 		return err
 	}
+	err := f.store(ctx, path, header, data)
+	if errors.Is(err, errUnusual) {
+		// versitygw reads the body from here.
+		utils.ContextKeyBodyReader.Set(ctx, bytes.NewReader(bytes.Clone(data)))
+	}
+	return err
+}
+
+func (f *front) store(ctx fiber.Ctx, path string, header http.Header, data []byte) error {
 	object := describe(data)
 	if sent := header.Get("Content-Md5"); sent != "" {
 		if sum := md5.Sum(data); sent != base64.StdEncoding.EncodeToString(sum[:]) {
@@ -196,4 +206,13 @@ func (f *front) put(ctx fiber.Ctx, path string, header http.Header) error {
 	response.Set(crcHeader, object.crc)
 	response.Set("X-Amz-Checksum-Type", "FULL_OBJECT")
 	return nil
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrow returns a buffer that is the caller's until it calls free.
+func borrow(size int) (data []byte, free func()) {
+	buffer := buffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return *buffer, func() { buffers.Put(buffer) }
 }

@@ -31,6 +31,8 @@ type journal struct {
 	segments []*segment
 	// queue holds the batches that are not yet on disk. The first may be being written.
 	queue []*batch
+	// spare is the buffer of the last batch that was written.
+	spare []byte
 }
 
 type segment struct {
@@ -98,8 +100,8 @@ func (j *journal) add(r record) *batch {
 		b = j.queue[len(j.queue)-1]
 	}
 	if b == nil || b.sealed || b.segment != s || len(b.frame) >= frameBytes {
-		b = &batch{segment: s, frame: make([]byte, frameHeaderBytes, 64<<10), done: make(chan struct{})}
-		j.queue = append(j.queue, b)
+		b = &batch{segment: s, frame: append(j.spare, make([]byte, frameHeaderBytes)...), done: make(chan struct{})}
+		j.queue, j.spare = append(j.queue, b), nil
 		s.users.Add(1)
 		wake(j.toWrite)
 	}
@@ -223,7 +225,7 @@ func (j *journal) writeFirst() bool {
 		b.err = j.write(b.segment, b.frame)
 	}
 	j.mu.Lock()
-	j.queue = j.queue[1:]
+	j.queue, j.spare = j.queue[1:], b.frame[:0]
 	if b.err != nil {
 		b.segment.broken = b.err
 		wake(j.toCheckpoint)
@@ -249,7 +251,12 @@ func (j *journal) write(s *segment, frame []byte) (err error) {
 	if _, err := s.file.Write(frame); err != nil {
 		return err
 	}
-	return s.file.Sync()
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	// Nothing reads these pages, and the next frame is cheaper in pages that were just freed.
+	dropFromCache(s.file)
+	return nil
 }
 
 // checkpoints runs until ctx ends, and then empties the journal. After an error the segments must stay for the next start,

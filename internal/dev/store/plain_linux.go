@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"strconv"
 	"time"
 
@@ -106,3 +107,6 @@ func (f *plainFile) close() { _ = unix.Close(f.fd) }
 
 // syncFileSystem puts on disk everything in the file system that holds an open file.
 func syncFileSystem(fd uintptr) error { return unix.Syncfs(int(fd)) }
+
+// dropFromCache is only advice.
+func dropFromCache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

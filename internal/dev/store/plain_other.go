@@ -4,6 +4,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"time"
 )
 
@@ -21,3 +22,4 @@ func (*plainFile) readAt([]byte, int64) error       { return errors.ErrUnsupport
 func (*plainFile) link(string) error                { return errors.ErrUnsupported }
 func (*plainFile) close()                           {}
 func syncFileSystem(uintptr) error                  { return errors.ErrUnsupported }
+func dropFromCache(*os.File)                        {}
