@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -29,6 +30,8 @@ type backend struct {
 	sync    bool
 	// journal is nil if writes are not synced.
 	journal *journal
+	// staged counts the files that the front has made.
+	staged atomic.Uint64
 	// These bound the threads that wait for the disk.
 	syncing, listing, reading, writing chan struct{}
 	// completing, by the hash of an upload's id, lets one call at a time complete it.

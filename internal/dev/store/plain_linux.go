@@ -110,3 +110,16 @@ func syncFileSystem(fd uintptr) error { return unix.Syncfs(int(fd)) }
 
 // dropFromCache is only advice.
 func dropFromCache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+// spreadChildren advises that the folders in this one are unrelated, as "chattr +T" does.
+func spreadChildren(folder string) {
+	const topOfHierarchy = 0x20000
+	dir, err := os.Open(folder)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	if flags, err := unix.IoctlGetUint32(int(dir.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(int(dir.Fd()), unix.FS_IOC_SETFLAGS, int(flags|topOfHierarchy))
+	}
+}

@@ -23,3 +23,4 @@ func (*plainFile) link(string) error                { return errors.ErrUnsupport
 func (*plainFile) close()                           {}
 func syncFileSystem(uintptr) error                  { return errors.ErrUnsupported }
 func dropFromCache(*os.File)                        {}
+func spreadChildren(string)                         {}

@@ -137,7 +137,7 @@ func replay(folder string) error {
 		_, key, _ := strings.Cut(r.path, "/")
 		path, err := objectPath(new(filepath.Dir(folder)), &key)
 		if err == nil {
-			err = r.redo(path)
+			err = r.redo(folder, path)
 		}
 		if err != nil {
 			return fmt.Errorf("bringing back %s from the journal: %w", r.path, err)
@@ -151,7 +151,7 @@ func replay(folder string) error {
 }
 
 // redo makes a path as the record says. It writes nothing if it is so already, which lets a store start on a full disk.
-func (r record) redo(path string) error {
+func (r record) redo(folder, path string) error {
 	if r.kind == forgetRecord {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (r record) redo(path string) error {
 	if err := unlink(path); err != nil || r.kind == deleteRecord {
 		return err
 	}
-	staged, err := stageNew(path, object)
+	staged, err := stageNew(folder, path, object)
 	if errors.Is(err, fs.ErrExist) {
 		// A folder has the name, or an object has that of a folder above. So this object's own write had failed.
 		return nil
@@ -171,7 +171,7 @@ func (r record) redo(path string) error {
 		return err
 	}
 	defer staged.close()
-	return staged.link(path)
+	return name(staged, path)
 }
 
 func holds(path string, object smallObject) bool {

@@ -10,8 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"strconv"
 	"sync"
+
+	"github.com/versity/versitygw/backend/posix"
 )
 
 // A smallObject is the bytes and the attributes of an object that came through the front.
@@ -48,41 +50,60 @@ func (b *backend) putSmall(path string, object smallObject) error {
 
 func (b *backend) stageAndName(path string, object smallObject) error {
 	b.writing <- struct{}{}
-	staged, err := stageNew(path, object)
+	staged, err := stageNew(b.nextStage(), path, object)
 	<-b.writing
 	if err != nil {
 		return errUnusual
 	}
 	defer staged.close()
-	name := func() error {
+	giveName := func() error {
 		b.writing <- struct{}{}
 		defer func() { <-b.writing }()
-		return staged.link(path)
+		return name(staged, path)
 	}
 	if b.journal == nil {
-		return name()
+		return giveName()
 	}
-	return b.journal.put(path, object.data, name)
+	return b.journal.put(path, object.data, giveName)
 }
 
-// stageNew writes an object for a path that has none, and makes its folders.
-func stageNew(path string, object smallObject) (*plainFile, error) {
+// New files are made in these folders in turn, which the file system is asked to put far apart. ext4 without a journal
+// steps over every lately freed inode near a folder to make a file in it, which was a fifth of the store's CPU.
+const (
+	stages        = 128
+	filesPerStage = 64
+)
+
+func (b *backend) nextStage() string {
+	return filepath.Join(b.bucket, posix.MetaTmpDir, "stages", strconv.FormatUint(b.staged.Add(1)/filesPerStage%stages, 10))
+}
+
+// stageNew writes an object for a path that has none, with no name yet.
+func stageNew(folder, path string, object smallObject) (*plainFile, error) {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fs.ErrExist, err)
 	}
-	staged, err := stage(filepath.Dir(path), object)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return staged, err
+	staged, err := stage(folder, object)
+	if errors.Is(err, fs.ErrNotExist) {
+		// These fail if another write has made them, or the bucket has gone. The second try tells which.
+		_ = os.Mkdir(filepath.Dir(folder), folderMode)
+		spreadChildren(filepath.Dir(folder))
+		_ = os.Mkdir(folder, folderMode)
+		staged, err = stage(folder, object)
 	}
-	// A bucket that has gone must not come back empty.
-	bucket, _, _ := strings.Cut(path, string(filepath.Separator))
-	if _, err := os.Stat(bucket); err != nil {
-		return nil, err
+	return staged, err
+}
+
+// name gives a staged file its path, and makes the folders above it.
+func name(staged *plainFile, path string) error {
+	err := staged.link(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), folderMode); err != nil {
-		return nil, err
+		return err
 	}
-	return stage(filepath.Dir(path), object)
+	return staged.link(path)
 }
 
 // These are the modes that versitygw gives.
