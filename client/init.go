@@ -14,7 +14,8 @@ import (
 
 // InitOptions describe a new cluster. The zero value suits most.
 type InitOptions struct {
-	// Shards is one for each member by default, so that each leads one: a shard's leader works on one core.
+	// Shards cannot be changed, and a shard's leader works on one core. The default is 24, or the next multiple of
+	// the members so that each leads as many. With fewer than three members it is one for each.
 	Shards uint32
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
 	Replicas uint32
@@ -52,6 +53,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 			empty = append(empty, i)
 			continue
 		case founded == "":
+			// A cluster that was made when the default was another is still the one that was asked for.
+			genesis.Shards = cmp.Or(options.Shards, has.GetShards())
 			if difference := differs(genesis, has); difference != "" {
 				return nil, conflict("%s is in a cluster with %s; repeat the first init's options, or use empty data folders", address, difference)
 			}
@@ -109,7 +112,7 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	}
 	genesis := &tampv1.Genesis{
 		ClusterId: randomID(), Incarnation: uint32(randomID()), IncarnationPerShard: true,
-		Shards: cmp.Or(o.Shards, uint32(n)), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
+		Shards: cmp.Or(o.Shards, defaultShards(uint32(n))), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
 		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials,
 	}
 	for i, address := range addresses {
@@ -137,4 +140,14 @@ func differs(wanted, has *tampv1.Genesis) string {
 		return fmt.Sprintf("the first settings {%v}", has.GetSettings())
 	}
 	return ""
+}
+
+// defaultShards gives three members enough shards for 24 machines to lead one each. Each busy shard costs
+// its own log entries, so there are no more than that. Fewer members are for trying Tamp out.
+func defaultShards(members uint32) uint32 {
+	const enough = 24
+	if members < 3 {
+		return members
+	}
+	return (enough + members - 1) / members * members
 }

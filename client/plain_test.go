@@ -222,7 +222,7 @@ func TestInit(t *testing.T) {
 					wipe(n)
 				}
 				first, err := c.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{LeaseMs: 5000}})
-				if err != nil || first.GetReplicas() != 3 || first.GetShards() != 3 || first.GetMembers()[2].GetAddress() != "node2" {
+				if err != nil || first.GetReplicas() != 3 || first.GetShards() != 24 || first.GetMembers()[2].GetAddress() != "node2" {
 					t.Fatal(first, err)
 				}
 				test.then(cluster.Nodes)

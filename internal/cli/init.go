@@ -24,7 +24,7 @@ type initCmd struct {
 	StoreRegion   string `placeholder:"NAME" help:"The bucket's region, if the endpoint does not show it."`
 	Root          string `default:"tamp" help:"The folder in the bucket under which Tamp names objects. It cannot be changed."`
 	MetadataOnly  bool   `commandLineOnly:"" help:"Have no store. Tamp then deletes no object."`
-	Shards        uint32 `placeholder:"N" help:"Raft groups to spread the tables over. It cannot be changed. Default: one for each node."`
+	Shards        uint32 `placeholder:"N" help:"Raft groups to spread the tables over. It cannot be changed. Default: 24 or a few more, or one for each of fewer than three nodes."`
 	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
 	encryptionFlags
 	settingFlags
