@@ -16,7 +16,7 @@ import (
 const module = "github.com/quarrystone/tamp/"
 
 // The core is made of step machines, so that a simulation runs the shipped code from a seed.
-// Each package may import those listed for it, and the messages.
+// Each package may import those listed for it, the messages and the timings.
 var core = map[string][]string{
 	"internal/core/catalog":   {},
 	"internal/core/level0":    {"internal/core/level0/wire"},
@@ -24,13 +24,14 @@ var core = map[string][]string{
 	"internal/core/batcher":   {"internal/core/catalog"},
 	"internal/core/histogram": {},
 	"internal/core/pace":      {},
+	"internal/core/timing":    {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
 	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
 	"internal/core/door":      {"internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 
-var messages = []string{"proto/tamp/v1", "internal/wire"}
+var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing"}
 
 func under(importPath string, roots ...string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return importPath == root || strings.HasPrefix(importPath, root+"/") })

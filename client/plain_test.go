@@ -211,7 +211,7 @@ func TestInit(t *testing.T) {
 			wipe(n[2])
 			n[1].State.Load().Genesis.ClusterId++
 		}},
-		"has other shards": {then: func(n []*scripted.Node) { wipe(n[2]) }, options: client.InitOptions{Shards: 2}, refused: "3 shards"},
+		"has other shards": {then: func(n []*scripted.Node) { wipe(n[2]) }, options: client.InitOptions{Shards: 2}, refused: "24 shards"},
 		"has other settings": {
 			then: func([]*scripted.Node) {}, options: client.InitOptions{Settings: &tampv1.Settings{LeaseMs: 1}}, refused: "settings",
 		},

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -20,10 +21,10 @@ import (
 // or starved misses its ticks, and so does not blame the node for the gap.
 const (
 	tick         = 50 * time.Millisecond
-	pingInterval = 250 * time.Millisecond
+	pingInterval = timing.ClientPing
 	// silenceLimit is how long a node may say nothing. A killed node says nothing until the kernel has freed
 	// its memory, which can take a second, and moving on must fit in that second too.
-	silenceLimit = 750 * time.Millisecond
+	silenceLimit = timing.ClientPatience
 	// On a slow link a large message looks like silence, so the limit doubles, up to this, while
 	// one node after another falls silent soon after it was reached.
 	maxSilenceLimit = 64 * time.Second

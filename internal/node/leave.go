@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/timing"
 )
 
 const (
 	// Close waits this long for another member to take over a shard.
 	handOverPatience = time.Second
-	// And this long for clients to move. It covers two of their pings.
-	drainPatience = 600 * time.Millisecond
-	leavePoll     = 2 * time.Millisecond
+	leavePoll        = 2 * time.Millisecond
 )
 
 // leave makes the node dispensable while it still serves, so that nobody has to find out that it has gone.
@@ -23,7 +22,7 @@ func (m *member) leave(ctx context.Context) {
 	}
 	m.handOver()
 	m.door.mailbox.post(func(time.Duration) { m.door.door.Leave() })
-	for deadline := time.Now().Add(drainPatience); m.door.sessions.Load() > 0 && ctx.Err() == nil && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(timing.Drain); m.door.sessions.Load() > 0 && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(leavePoll)
 	}
 	// Meanwhile a shard may have returned to this member, as its preferred leader.

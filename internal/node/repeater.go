@@ -4,15 +4,12 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // All in ticks.
 const (
-	// A replica that has missed this many has its heartbeats repeated, well before its peers would give up on it.
-	repeatEveryTicks = 4
-	// After this many it may be stuck. The group still has time to replace it within a failover's 2 s.
-	maxRepeatedTicks = 56
 	// An older heartbeat means that the replica has stopped sending them, and not that it is busy.
 	freshTicks = 3
 )
@@ -65,7 +62,7 @@ func (r *heartbeatRepeater) tick() (sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.missed++
-	if r.missed%repeatEveryTicks != 0 || r.missed > maxRepeatedTicks {
+	if r.missed%timing.RepeatTicks != 0 || r.missed > timing.MaxRepeatedTicks {
 		return false
 	}
 	for to, beat := range r.last {

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -17,8 +19,8 @@ func TestOnlyABusyLoopHasItsHeartbeatsRepeatedAndNotForEver(t *testing.T) {
 		sent        []*wire.ReplicaMessage
 		ticks, want int
 	}{
-		"a leader":              {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), raft(pb.MsgApp)}, 2, maxRepeatedTicks / repeatEveryTicks},
-		"a follower":            {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 2, maxRepeatedTicks / repeatEveryTicks},
+		"a leader":              {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), raft(pb.MsgApp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks},
+		"a follower":            {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks},
 		"a candidate":           {[]*wire.ReplicaMessage{raft(pb.MsgVote)}, 2, 0},
 		"one that resigned":     {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), resign}, 1, 0},
 		"one that hears nobody": {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 40, 0},

@@ -3,7 +3,7 @@ package door
 import (
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/core/pace"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -26,7 +26,7 @@ func TestADoorHoldsCommandsOnlyForAMomentAndOnlyIfMoreMayCome(t *testing.T) {
 	r.commit(1, 1)
 	r.expect(0)
 	r.now = r.Advance(r.now)
-	if r.now > pace.DoorBeat || r.Advance(r.now) != 0 {
+	if r.now > timing.DoorBeat || r.Advance(r.now) != 0 {
 		t.Errorf("the door still waits at %v", r.now)
 	}
 	r.expect(31)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -93,7 +94,7 @@ func granted(to sent) *wire.Outcome {
 func TestOneJobWakesOneLiveWaiterOfItsFormat(t *testing.T) {
 	r := newRig(t, 1)
 	r.call(r.open(1), poll(1, "f"))
-	r.wait(aliveFor + time.Second)
+	r.wait(timing.SessionAlive + time.Second)
 	r.call(r.open(2), poll(1, "f"), poll(2, "f"))
 	r.call(r.open(3), poll(1, "other"))
 	r.report(0, 1, 1)
@@ -153,7 +154,7 @@ func TestASilentShardGivesItsWaiterBackAndItsLateGrantIsReleased(t *testing.T) {
 	r.call(r.open(1), poll(1, "f"))
 	r.report(0, 1, 1)
 	stuck := r.expect(1)[0]
-	r.wait(silentAfter + sweepEvery)
+	r.wait(timing.ShardSilence + sweepEvery)
 	r.sent = nil
 	r.report(1, 1, 1)
 	r.report(1, 1, 0, granted(r.expect(1)[0]))

@@ -3,22 +3,17 @@ package door
 import (
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const (
-	pingEvery = 100 * time.Millisecond
-	// A shard that has not reported for this long is offered no slots, and gives back those it has.
-	silentAfter = 200 * time.Millisecond
-	// Clients are sent elsewhere after this long without an echo. It is longer than an election.
-	unreachableAfter = 750 * time.Millisecond
 	// A starved leader is as slow for every door, and a client that moved would lose its place in the queue. Its
 	// echo waits for one round to end and another to run, the next echo takes a third, and rounds vary.
 	lagRounds = 6
 	// A command goes again only if a message was lost since it was sent, and no sooner than this. Copies for
 	// a leader that is merely slow would make it slower still.
-	firstResend   = 300 * time.Millisecond
-	slowestResend = 600 * time.Millisecond
+	firstResend, slowestResend = timing.Resend, 2 * timing.Resend
 	// A claim that was sent twice may be granted after its first answer. It is watched for this long.
 	watchResentClaim = 5 * time.Second
 	// A Forward ends once it has this many bytes of commands.
@@ -97,7 +92,7 @@ func (l *link) remove(o *op) {
 	}
 }
 
-func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silentAfter }
+func (l *link) silent(now time.Duration) bool { return now-l.heardAt > timing.ShardSilence }
 
 // Report takes a report from a member that leads a shard, or did.
 func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
@@ -131,10 +126,10 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
 	l.epoch = r.GetEpoch()
 	// A ping that is nearly due goes now, while both nodes are awake.
-	l.mustPing = l.mustPing || now-l.sentAt >= pingEvery*3/4
+	l.mustPing = l.mustPing || now-l.sentAt >= timing.DoorPing*3/4
 	if mine {
 		echo := time.Duration(r.GetEchoMs()+lagRounds*int64(r.GetLagMs())) * time.Millisecond
-		l.reachableUntil = max(l.reachableUntil, echo+unreachableAfter)
+		l.reachableUntil = max(l.reachableUntil, echo+timing.Unreachable)
 	}
 }
 
@@ -207,7 +202,7 @@ func (d *Door) flush(l *link) {
 		l.unsent = nil
 		return
 	}
-	for rest := l.unsent; len(rest) > 0 || l.mustPing || d.now-l.sentAt >= pingEvery; {
+	for rest := l.unsent; len(rest) > 0 || l.mustPing || d.now-l.sentAt >= timing.DoorPing; {
 		l.forwards++
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -12,8 +13,6 @@ import (
 const (
 	defaultWait = 30 * time.Second
 	longestWait = 60 * time.Second
-	// Clients speak every 250 ms. A job given to a paused one would be stuck until its lease ends.
-	aliveFor = 600 * time.Millisecond
 	// Long enough for a failure to be logged, and for every door to hear of the retry.
 	spareFor = 200 * time.Millisecond
 )
@@ -103,7 +102,7 @@ func (d *Door) claim() {
 	}
 	for e := d.polling.Front(); e != nil && slices.ContainsFunc(d.links, hasRoom); e = e.Next() {
 		s := e.Value.(*Session)
-		if d.now-s.heardAt > aliveFor {
+		if d.now-s.heardAt > timing.SessionAlive {
 			return
 		}
 		for _, group := range s.idle {

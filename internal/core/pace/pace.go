@@ -11,13 +11,13 @@
 // The same rule paces a door's messages to the leaders, and a node's log entries.
 package pace
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/timing"
+)
 
 const (
-	// DoorBeat is the longest that a door holds a command.
-	DoorBeat = 10 * time.Millisecond
-	// EntryBeat is the longest that a leader holds one. It covers the spread of the doors' timers, and a short network.
-	EntryBeat = 2 * time.Millisecond
 	shortBeat = time.Millisecond
 
 	manyCommands = 64
@@ -45,7 +45,7 @@ type Pacer struct {
 // Forward reports whether a door should send the commands that wait. inFlight counts those that have left and have no
 // answer yet. If it is not time, call again by wakeAt, or when more come. wakeAt is 0 if nothing is left waiting.
 func (p *Pacer) Forward(now time.Duration, waiting, inFlight int) (due bool, wakeAt time.Duration) {
-	beat := DoorBeat
+	beat := timing.DoorBeat
 	if now < p.hurryUntil {
 		beat = 0
 	}
@@ -61,7 +61,7 @@ func (p *Pacer) Patient(now time.Duration) bool {
 // probably are too. Their commands then all arrive just after a beat, and a moment's wait puts them in the same entries.
 func (p *Pacer) Cut(now time.Duration, waiting, inFlight int, patient bool) (due bool, wakeAt time.Duration) {
 	if patient {
-		return p.due(now, waiting, inFlight, EntryBeat)
+		return p.due(now, waiting, inFlight, timing.EntryBeat)
 	}
 	return p.due(now, waiting, inFlight, 0)
 }
@@ -86,7 +86,7 @@ func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration
 		p.waiting = waiting
 		return false, wakeAt
 	}
-	if beat == DoorBeat {
+	if beat == timing.DoorBeat {
 		p.judge(now, waiting > p.early)
 	}
 	p.waiting = 0

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/core/timing"
 )
 
 const step = 50 * time.Microsecond
@@ -17,7 +19,7 @@ func run(callers int, perSecond float64) (commands, batches int, longestWait tim
 	var waitingSince time.Duration
 	var waiting, waitingCallers int
 	var answers []time.Duration
-	returns := make([]time.Duration, callers)
+	returns := slices.Repeat([]time.Duration{0}, callers)
 	for now := step; now < 5*time.Second; now += step {
 		past := func(at time.Duration) bool { return at <= now }
 		answers = slices.DeleteFunc(answers, past)
@@ -47,7 +49,7 @@ func run(callers int, perSecond float64) (commands, batches int, longestWait tim
 
 func TestASteadyStreamLeavesOnTheBeat(t *testing.T) {
 	for perSecond, mostBatches := range map[float64]int{3000: 100, 50_000: 1000} {
-		if _, batches, longest := run(0, perSecond); batches > mostBatches || longest > DoorBeat {
+		if _, batches, longest := run(0, perSecond); batches > mostBatches || longest > timing.DoorBeat {
 			t.Errorf("%v commands a second left in %d batches, after waits of up to %v", perSecond, batches, longest)
 		}
 	}

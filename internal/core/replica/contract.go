@@ -8,14 +8,14 @@ package replica
 import (
 	"errors"
 	"io"
-	"time"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // TickInterval is how often the driver calls Tick. Ticks missed in a pause are not made up.
-const TickInterval = 25 * time.Millisecond
+const TickInterval = timing.Tick
 
 // ErrNoLeader ends a read that no leader confirmed in time.
 var ErrNoLeader = errors.New("no leader confirmed the read in time: this node is recovering, behind, or cut off from a majority; try another node")

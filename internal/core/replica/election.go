@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -11,18 +13,8 @@ import (
 
 // All in ticks.
 const (
-	heartbeatTicks = 2
-	// A follower ignores candidates for this long after hearing from its leader.
-	leaseTicks = 12
-	// A follower campaigns after this much silence. It starts past the lease, which the others' ticks
-	// may end one later.
-	minTimeoutTicks, maxTimeoutTicks = leaseTicks + 1, 20
 	// A pre-vote disturbs nobody, so one that fails is soon repeated.
 	minRetryTicks, maxRetryTicks = 3, 6
-	// When a leader's process has died, its followers campaign this far apart.
-	successorTicks = 2
-	// A leader resigns after this long without replies from a majority.
-	resignTicks = 16
 	// A member can take over if it has replied, and had what was committed, this recently.
 	keepingUpTicks = 6
 	// A leader whose own disk is this far behind the commits hands over.
@@ -52,11 +44,11 @@ func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
 
 // restartElectionTimer allows more time where votes take long to sync.
 func (r *Replica) restartElectionTimer() {
-	r.election.timer = r.between(minTimeoutTicks, maxTimeoutTicks+r.syncAllowance())
+	r.election.timer = r.between(timing.MinElectionTicks, timing.MaxElectionTicks+r.syncAllowance())
 }
 
 // syncAllowance is capped, because the last write may have been a stall that is over.
-func (r *Replica) syncAllowance() uint64 { return 2 * min(r.disk.tookTicks, maxTimeoutTicks) }
+func (r *Replica) syncAllowance() uint64 { return 2 * min(r.disk.tookTicks, timing.MaxElectionTicks) }
 
 func (r *Replica) changeState(s *raft.SoftState) {
 	e := &r.election
@@ -128,7 +120,7 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 
 func (r *Replica) tickLeader() {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
-	if !r.heardMajority(resignTicks) {
+	if !r.heardMajority(timing.ResignTicks) {
 		r.startRaft()
 		r.announceResignation()
 		return
@@ -150,11 +142,13 @@ func (r *Replica) tickLeader() {
 }
 
 // Beats reports whether this is a leader whose last Tick made heartbeats.
-func (r *Replica) Beats() bool { return r.leads() && (r.ticks-r.election.wonAt)%heartbeatTicks == 0 }
+func (r *Replica) Beats() bool {
+	return r.leads() && (r.ticks-r.election.wonAt)%timing.HeartbeatTicks == 0
+}
 
 // announceResignation spares the followers their timeout, if they can still hear this member.
 func (r *Replica) announceResignation() {
-	r.election.timer = 2 * maxTimeoutTicks
+	r.election.timer = 2 * timing.MaxElectionTicks
 	for _, p := range r.peers {
 		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resign{Resign: &wire.Resign{Term: r.log.term}}})
 	}
@@ -180,7 +174,7 @@ func (r *Replica) PeerLost(member uint64) {
 	others := slices.DeleteFunc(slices.Clone(r.cfg.Members), func(id uint64) bool { return id == member })
 	// Groups that had the same leader start with different members, so that its shards are shared out.
 	place := (uint64(slices.Index(others, r.cfg.ID)) + r.cfg.Spread) % uint64(len(others))
-	r.election.timer = 1 + place*successorTicks
+	r.election.timer = 1 + place*timing.SuccessorTicks
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.
@@ -210,7 +204,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 // It allows them a slow sync or two, which a handover does not.
 func (r *Replica) KeepingUp() (members []uint64) {
 	for _, p := range r.peers {
-		if r.leads() && r.ticks-p.heardAt < resignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
+		if r.leads() && r.ticks-p.heardAt < timing.ResignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
 			members = append(members, p.id)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"io"
 	"log"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -25,8 +27,8 @@ func (r *Replica) startRaft() {
 	inflightBytes := r.share(maxInflightBytes)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
-		ElectionTick:              leaseTicks,
-		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              timing.LeaseTicks,
+		HeartbeatTick:             timing.HeartbeatTicks,
 		Storage:                   &r.log,
 		Applied:                   r.log.commit,
 		AsyncStorageWrites:        true,

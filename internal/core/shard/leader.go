@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/batcher"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,9 +18,6 @@ var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
 // Renewals are small and quick to apply, and go ahead of the tables' turns. An entry adds at most half a
 // second to shard time, so at this many every lease that admission allows is renewed within the default lease.
 const entryRenewals = 32 << 10
-
-// A new leader expires nothing for this long, while doors resend what waited in the last one's queue.
-const expiryGrace = 250 * time.Millisecond
 
 // A worker of a blocked build asks again this often, so that it stays in sight and notices an unblock.
 const blockedRetryMs = 2000
@@ -71,7 +69,7 @@ func newLeader(s *Shard, term uint64) *leader {
 		pending: map[requestID]struct{}{},
 	}
 	for _, m := range s.cfg.Genesis.GetMembers() {
-		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - heartbeatEvery})
+		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - timing.Report})
 	}
 	return l
 }
@@ -235,7 +233,7 @@ func (l *leader) appendGrants(requests []request) []request {
 // Commands already cut come before the expiry in the log, and so beat it.
 func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 	overdue := l.catalog.Overdue(timeMs)
-	if len(overdue) == 0 || l.now-l.began < expiryGrace {
+	if len(overdue) == 0 || l.now-l.began < timing.ExpiryGrace {
 		return requests
 	}
 	queued := map[uint64]bool{}

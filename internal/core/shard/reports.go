@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const (
-	heartbeatEvery = 50 * time.Millisecond
-	// A door pings every 100 ms. One that has not been heard for this long is no place to send clients.
-	doorSilence = 500 * time.Millisecond
 	// A loop that is slower than this is as good as stuck.
 	maxLag = time.Second
 	// A report ends once it has this many bytes of outcomes.
@@ -47,7 +45,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	}
 	if f.GetDoor() != link.door {
 		link.door, link.outcomes = f.GetDoor(), nil
-		link.reportedAt = l.now - heartbeatEvery // The door is not ready until it hears its echo.
+		link.reportedAt = l.now - timing.Report // The door is not ready until it hears its echo.
 	} else if f.GetNumber() <= link.number {
 		return nil
 	}
@@ -76,7 +74,7 @@ func (l *leader) measureLag() {
 // beat brings the next reports forward to leave with Raft's heartbeats, so that an idle member wakes once for both.
 func (l *leader) beat() {
 	for _, link := range l.doors {
-		link.reportedAt = l.now - heartbeatEvery
+		link.reportedAt = l.now - timing.Report
 	}
 }
 
@@ -94,12 +92,12 @@ func (l *leader) report() (more bool) {
 	epoch := uint64(l.catalog.Incarnation())<<32 + l.catalog.Epoch() + 1
 	var bestReach uint32
 	for _, link := range l.doors {
-		if l.now-link.heardAt < doorSilence {
+		if l.now-link.heardAt < timing.DoorSilence {
 			bestReach = max(bestReach, link.reach)
 		}
 	}
 	for _, link := range l.doors {
-		if len(link.outcomes) == 0 && link.epoch == epoch && l.now-link.reportedAt < heartbeatEvery && !hasNewFormat(offers, link.offered) {
+		if len(link.outcomes) == 0 && link.epoch == epoch && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
 			continue
 		}
 		link.offered, link.reportedAt, link.epoch = offers, l.now, epoch

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,7 +24,7 @@ func (l *leader) shortage(files uint64) string {
 	reason, withRoom := "", 0
 	for i, link := range l.doors {
 		switch {
-		case !slices.Contains(replicas, link.member) || l.now-link.heardAt >= doorSilence:
+		case !slices.Contains(replicas, link.member) || l.now-link.heardAt >= timing.DoorSilence:
 		case isShort(link):
 			reason = l.cfg.Genesis.GetMembers()[i].GetName() + " " + link.shortage.GetReason()
 		default:

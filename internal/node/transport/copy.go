@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,8 +18,6 @@ import (
 
 const (
 	maxChunkBytes = 1 << 20
-	// A copy ends when the donor has sent nothing for this long.
-	copyPatience = 5 * time.Second
 	// The member that is asked first looks for a running member of that name.
 	joinTimeout = identifyTimeout + time.Second
 )
@@ -35,7 +35,7 @@ func (t *Transport) CopySnapshot(ctx context.Context, from uint64, request *wire
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stall := time.AfterFunc(copyPatience, cancel)
+	stall := time.AfterFunc(timing.CopyPatience, cancel)
 	defer stall.Stop()
 	request.Greeting = p.greeting
 	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, request)
@@ -61,7 +61,7 @@ type chunkReader struct {
 
 func (r *chunkReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
-		r.stall.Reset(copyPatience)
+		r.stall.Reset(timing.CopyPatience)
 		chunk, err := r.stream.Recv()
 		if !r.stall.Stop() {
 			return 0, errors.New("the donor has stopped sending")

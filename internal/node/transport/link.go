@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
+
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -21,16 +23,13 @@ const (
 	// A parcel holds this much, or one larger message. Small parcels keep receipts coming on a slow link.
 	maxParcelBytes = 256 << 10
 
-	// A ping falls due this often. Any message since the last one stands in for it.
-	pingEvery = 200 * time.Millisecond
 	// Receipts are this far apart at least. It is short enough for every ping of an idle link to get one.
-	receiptEvery = pingEvery * 3 / 4
+	receiptEvery = timing.LinkPing * 3 / 4
 	// A connection is dropped after this many pings in a row with no receipt. Counting pings, and not
 	// time, keeps this process's own pauses from being blamed on the peer.
-	maxSilentPings = 5
+	maxSilentPings = timing.SilentLinkPings
 
 	minRedialWait = 10 * time.Millisecond
-	maxRedialWait = 200 * time.Millisecond
 	// A shorter outage, such as init or a restart, is not worth a warning.
 	reportOutageAfter = time.Second
 )
@@ -126,7 +125,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		case <-l.redial:
 		case <-time.After(wait):
 		}
-		wait = min(2*wait, maxRedialWait)
+		wait = min(2*wait, timing.Redial)
 	}
 }
 
@@ -166,7 +165,7 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 }
 
 func (l *link) watch(ctx context.Context, address string, silentPings *atomic.Int32) error {
-	ticker := time.NewTicker(pingEvery)
+	ticker := time.NewTicker(timing.LinkPing)
 	defer ticker.Stop()
 	for {
 		select {

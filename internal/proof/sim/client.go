@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -13,8 +14,7 @@ import (
 
 // The timing that the API asks of clients.
 const (
-	pingEvery = 250 * ms
-	patience  = time.Second
+	patience = time.Second
 )
 
 // A client is one life of a writer, worker, reader or operator. It keeps a session with one node, as
@@ -79,7 +79,7 @@ func (c *client) ping() {
 		c.reconnect()
 	}
 	c.stream.request(nil)
-	c.after(pingEvery, c.ping)
+	c.after(timing.ClientPing, c.ping)
 }
 
 func (c *client) connect() {

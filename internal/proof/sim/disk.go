@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -117,9 +118,6 @@ func (h *host) Write(write *replica.Write) {
 	})
 }
 
-// copyPatience is the transport's.
-const copyPatience = 5 * time.Second
-
 // SaveSnapshot implements replica.Env. It writes later, to show a frozen state that still changes.
 func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.disk.files[file] = []byte("unfinished")
@@ -150,7 +148,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		snapshot *wire.Snapshot
 		state    io.WriterTo
 	}
-	reply := once(h.process, copyPatience, func(l *lent) {
+	reply := once(h.process, timing.CopyPatience, func(l *lent) {
 		if l == nil || l.state == nil || !h.connected(from, h.node.id) || h.net.storms > 0 && h.oneIn(3) {
 			h.reach("snapshot copy failed")
 			h.after(h.between(0, 500*ms), func() { finish(nil, nil) })
