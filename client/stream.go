@@ -244,6 +244,7 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 	}
 	var frame []sending
 	var request []byte
+	var sentAt time.Time
 	for {
 		request = request[:0]
 		select {
@@ -251,9 +252,8 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 			return
 		case <-st.ping:
 		case <-s.wake:
-			// The goroutine that asked is likely one of many that a response has just woken. Those that are
-			// ready to run go first, so that their calls share the frame.
-			runtime.Gosched()
+			s.gather(sentAt)
+			sentAt = time.Now()
 			frame = s.take(st, frame[:0])
 			if len(frame) == 0 {
 				continue
