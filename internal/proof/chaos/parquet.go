@@ -16,7 +16,7 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// A sample is a row of the Parquet table. The lab writes and reads it with a Parquet library, and not with Tamp's
+// A sample is a row of a Parquet table. The lab writes and reads it with a Parquet library, and not with Tamp's
 // format, so that a merge which changes a value or misaligns a column cannot also hide that.
 type sample struct {
 	Key   string   `parquet:"key"`
@@ -60,6 +60,9 @@ func (t *sideTable) samples() []sample {
 		samples[i] = s
 	}
 	slices.SortStableFunc(samples, func(a, b sample) int { return bytes.Compare([]byte(a.Key), []byte(b.Key)) })
+	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
+		return slices.CompactFunc(samples, func(a, b sample) bool { return a.Key == b.Key })
+	}
 	return samples
 }
 

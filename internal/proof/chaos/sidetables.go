@@ -76,9 +76,11 @@ func (r *run) planSideTables() {
 	add(retainedTable, often, (*sideTable).writeRetained).finish = (*sideTable).stopRetention
 	add(curatedTable, often, (*sideTable).curate)
 	add(droppedTable, often, (*sideTable).dropAndImport)
-	parquet := add(parquetTable, often, (*sideTable).writeParquet).spec
-	parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, parquetOptions()
-	parquet.Policy.TargetFileBytes = 32 << 10
+	for i, rule := range []tampv1.MergeRule{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS} {
+		parquet := add(fmt.Sprint(parquetTable, i), often, (*sideTable).writeParquet).spec
+		parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), rule, parquetOptions()
+		parquet.Policy.TargetFileBytes = 32 << 10
+	}
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
 	parts := add(partsTable, 2*often, (*sideTable).writeWide).spec.Policy
 	parts.FullRunBytes, parts.PurgeMs = 24<<10, purgeMs
