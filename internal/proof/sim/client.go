@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -331,7 +332,7 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 		if t == nil {
 			return func() *check.Read { return request }
 		}
-		image := t.Image()
+		image := t.ImageFor(cmp.Or(request.GetList(), &tampv1.ListFilesRequest{}))
 		return func() *check.Read {
 			answer := &check.Read{Request: request.GetRequest(), Table: image.Info(), Sequence: image.Sequence(request.GetGet().GetProducer())}
 			if list := request.GetList(); list != nil {

@@ -92,7 +92,7 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 
 func (w *world) pausedByOverride() *tampv1.TableSpec {
 	for _, spec := range w.plan.tables {
-		if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil && c.Table(spec.GetName()).Info().GetDeletingPaused() && c.Incarnation() != w.plan.genesis.GetIncarnation() {
+		if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil && c.Table(spec.GetName()).Info().GetDeletingPaused() && len(c.Incarnations()) > 1 {
 			return spec
 		}
 	}

@@ -110,6 +110,9 @@ func (c *client) mend(spec *tampv1.TableSpec, done func()) {
 // startFollower keeps a listing current from any replica's changes, and has the checker judge it as a listing.
 func startFollower(c *client) {
 	list := &tampv1.ListFilesRequest{Table: c.plan.tables[0].GetName()}
+	if c.oneIn(2) {
+		list.Partition, list.MinWindow = new(""), new(int64(0))
+	}
 	var cursor catalog.Cursor
 	var runs []*tampv1.Run
 	var next func()
@@ -129,7 +132,7 @@ func startFollower(c *client) {
 			if t == nil {
 				return func() *check.Read { return nil }
 			}
-			update = cat.Follow(t, since)
+			update = cat.FollowFor(t, since, list)
 			return func() *check.Read {
 				return &check.Read{Request: &check.Read_List{List: list}, Table: update.Info(), Runs: updated(old, update, list), Scanned: true}
 			}

@@ -58,7 +58,7 @@ func (w *world) startStore() {
 	const table = catalog.MaxShards
 	own := w.plan.genesis.GetIncarnation()
 	s.foreign = []string{
-		fmt.Sprintf("tamp/%08x/%d/1-of-another-cluster", own+2, table),
+		fmt.Sprintf("tamp/%08x/%d/1-of-another-cluster", own+2*catalog.MaxShards, table),
 		fmt.Sprintf("tamp/%08x/%d/99999999-never-issued", own, table),
 		fmt.Sprintf("tamp/%08x/%d/01-not-as-tamp-writes-it", own, table),
 		fmt.Sprintf("tamp/%08x/%d/notes.txt", own, table),

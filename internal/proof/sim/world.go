@@ -289,6 +289,8 @@ func (w *world) drawPlan() *plan {
 	}
 	inParts := w.oneIn(3) && p.writers < 8
 	p.keyShape, p.cutting, p.calmFor = crowdedKeys, !w.oneIn(5), w.between(0, 8*time.Second)
+	// A cluster that the first release made has one incarnation for all its shards.
+	p.genesis.IncarnationPerShard = !w.oneIn(4)
 	p.blocks, p.replacing = w.oneIn(2), w.oneIn(4)
 	if inParts {
 		// Parts are many, and a lone slot would take minutes over them.
