@@ -89,10 +89,13 @@ func (t *sideTable) writeParquet(ctx context.Context) error {
 }
 
 // parquetOptions declares the columns of a sample. If that fails, so does every write, with the cause.
-func parquetOptions() string {
+func parquetOptions(rule tampv1.MergeRule) string {
 	var encoded bytes.Buffer
 	_ = parquetgo.Write(&encoded, []sample{{}})
-	spec := &tampv1.TableSpec{Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["key"]}`}
+	spec := &tampv1.TableSpec{Format: parquet.Name, MergeRule: rule, FormatOptions: `{"sort_by":["key"]}`}
+	if rule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
+		spec.FormatOptions = `{"sort_by":["key"],"newest_wins":true}`
+	}
 	_, options, _ := parquet.Describe(spec, bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
 	return options
 }

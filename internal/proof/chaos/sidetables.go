@@ -78,7 +78,7 @@ func (r *run) planSideTables() {
 	add(droppedTable, often, (*sideTable).dropAndImport)
 	for i, rule := range []tampv1.MergeRule{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS} {
 		parquet := add(fmt.Sprint(parquetTable, i), often, (*sideTable).writeParquet).spec
-		parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), rule, parquetOptions()
+		parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), rule, parquetOptions(rule)
 		parquet.Policy.TargetFileBytes = 32 << 10
 	}
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
