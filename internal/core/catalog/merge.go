@@ -50,6 +50,11 @@ func (m *Merge) Runs() []Run { return m.Table.runs.around(m.Span(), 0, nil) }
 // BetweenRounds reports whether the merge waits for its next step.
 func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
 
+// HasRunningPart reports whether a worker has a lease on one of the merge's jobs.
+func (m *Merge) HasRunningPart() bool {
+	return slices.ContainsFunc(m.jobs, func(j *Job) bool { return j.lease != nil })
+}
+
 // Merges returns the merges in parts, oldest first.
 func (c *Catalog) Merges() []*Merge { return c.merges.Values() }
 

@@ -41,19 +41,27 @@ func (t *table) setCellAside(c catalog.Cell) {
 	}
 }
 
-// setCutsAside notes a table that leaves the queue while it has jobs with cut keys. If no cutter is left to take
-// them, it gives up one of their merges, which frees the smaller runs.
+// setCutsAside notes a table that leaves the queue while it has jobs with cut keys.
 func (d *Dispatcher) setCutsAside(t *table) {
-	w := d.firstDue(t, &t.cutJobs)
-	if w == nil {
-		return
+	if d.firstDue(t, &t.cutJobs) != nil {
+		t.listForCutters()
+		d.waitingForCutters = append(d.waitingForCutters, t)
 	}
-	t.listForCutters()
-	if d.now-t.format.cutterSeen >= cutterPatience {
+}
+
+// giveUpWithoutCutters ends merges whose cuts no worker is left to do, which frees their smaller runs. It follows
+// the planning of an entry's grants, so that it takes no lease from a cutter that has just come.
+func (d *Dispatcher) giveUpWithoutCutters() {
+	for _, t := range d.waitingForCutters {
+		w := d.firstDue(t, &t.cutJobs)
+		if w == nil || d.now-t.format.cutterSeen < cutterPatience || t.unsettled > 0 || w.Merge().HasRunningPart() {
+			continue
+		}
 		delete(d.retries.due, w.ID)
 		cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: w.ID}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
 	}
+	d.waitingForCutters = nil
 }
 
 // noteCutter brings one table back for a cutter's claim, and one of its cells.

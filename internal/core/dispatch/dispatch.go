@@ -63,9 +63,10 @@ type plans struct {
 	retries  retries
 	failures failures
 	// What is to be logged next, and the merges whose next step is yet to be planned.
-	decisions  []*wire.Command
-	idleMerges []uint64
-	tidied     map[uint64]bool // Merges that have had their one round for tidying.
+	decisions         []*wire.Command
+	idleMerges        []uint64
+	waitingForCutters []*table
+	tidied            map[uint64]bool // Merges that have had their one round for tidying.
 
 	waited time.Duration
 	misses int
@@ -220,6 +221,7 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 // Each must be settled.
 func (d *Dispatcher) TakeDecisions() []*wire.Command {
 	d.planNextRound()
+	d.giveUpWithoutCutters()
 	decisions := d.decisions
 	d.decisions = nil
 	return decisions

@@ -272,3 +272,21 @@ func TestImportedFullRunsAreRewrittenOnlyWhereThatFreesRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeIsGivenUpOnlyOnceNoCutterIsLeft(t *testing.T) {
+	e := smallEngine(t)
+	for run := range 10 {
+		e.put(keysFrom(7*run, fullRows, 10), false)
+	}
+	cut := e.start()
+	e.cuts = false
+	e.SetTime(2 * cutterPatience)
+	if job := e.start(); job != nil || len(e.catalog.Merges()) != 1 {
+		t.Fatalf("while a cut ran, a worker without cuts got %v, and %d merges are left", job, len(e.catalog.Merges()))
+	}
+	e.finish(cut)
+	if job := e.start(); job != nil || len(e.catalog.Merges()) != 0 {
+		t.Fatalf("after the last cutter left, a worker got %v, and %d merges are left", job, len(e.catalog.Merges()))
+	}
+	e.mustHold(10)
+}
