@@ -10,10 +10,10 @@ import (
 func TestAHotTableDoesNotDelayColdOnes(t *testing.T) {
 	var b Batcher[int]
 	for range 10_000 {
-		b.Add(0, 0, 1)
+		b.Add(Queue{Table: 0}, 0, 1)
 	}
 	for table := 1; table <= 100; table++ {
-		b.Add(uint64(table), table, 1)
+		b.Add(Queue{Table: uint64(table)}, table, 1)
 	}
 	entry := b.Cut(nil, Size{Items: 500, Bytes: 1 << 20})
 	if cold := slices.DeleteFunc(slices.Clone(entry), func(table int) bool { return table == 0 }); len(entry) != 500 || len(cold) != 100 {
@@ -25,7 +25,7 @@ func TestATableFillsOnlyItsShareOfAnEntryUnlessItIsAlone(t *testing.T) {
 	var b Batcher[int]
 	limit := Size{Items: 4 * maxShareItems, Bytes: 1 << 20}
 	for range 100 * maxShareItems {
-		b.Add(1, 0, 1)
+		b.Add(Queue{Table: 1}, 0, 1)
 	}
 	expect := func(want int) {
 		t.Helper()
@@ -37,7 +37,7 @@ func TestATableFillsOnlyItsShareOfAnEntryUnlessItIsAlone(t *testing.T) {
 		expect(maxShareItems)
 	}
 	expect(limit.Items)
-	b.Add(2, 0, 1)
+	b.Add(Queue{Table: 2}, 0, 1)
 	expect(maxShareItems + 1)
 }
 
@@ -45,11 +45,11 @@ func TestATablesSecondQueuePassesItsFirstAndLeavesItAlone(t *testing.T) {
 	var b Batcher[int]
 	limit := Size{Items: 4 * maxShareItems, Bytes: 1 << 20}
 	for range 100 * maxShareItems {
-		b.Add(1, 0, 1)
+		b.Add(Queue{Table: 1}, 0, 1)
 	}
 	var batch []int
 	for range aloneAfterCuts + 1 {
-		b.Add(1|Apart, 1, 1)
+		b.Add(Queue{1, true}, 1, 1)
 		if batch = b.Cut(nil, limit); !slices.Contains(batch, 1) {
 			t.Fatalf("entry %d left the item waiting", b.cuts)
 		}
@@ -68,7 +68,7 @@ func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				table, bytes := rapid.IntRange(0, 3).Draw(t, "table"), rapid.IntRange(0, 150).Draw(t, "bytes")
-				b.Add(uint64(table), item{table, added[table], bytes}, bytes)
+				b.Add(Queue{Table: uint64(table)}, item{table, added[table], bytes}, bytes)
 				added[table]++
 			},
 			"cut": func(t *rapid.T) {
@@ -88,31 +88,34 @@ func TestEachTableKeepsItsOrderAndEntriesTheirLimit(t *testing.T) {
 	})
 }
 
-func TestAQueueApartDoesNotWaitForALapOfTheOthers(t *testing.T) {
+// attempt is an item that is no table's number.
+const attempt = 1 << 63
+
+func TestAttemptsDoNotWaitForALapOfTheOthers(t *testing.T) {
 	var b Batcher[uint64]
 	for table := range uint64(5000) {
-		b.Add(table, table, 1)
+		b.Add(Queue{Table: table}, table, 1)
 	}
 	for range 1000 {
-		b.Add(7|Apart, Apart, 1)
+		b.Add(Queue{7, true}, attempt, 1)
 	}
 	batch := b.Cut(nil, Size{Items: 512, Bytes: 1 << 20})
-	if apart := len(slices.DeleteFunc(batch, func(item uint64) bool { return item != Apart })); apart != 256 {
+	if apart := len(slices.DeleteFunc(batch, func(item uint64) bool { return item != attempt })); apart != 256 {
 		t.Errorf("%d of an entry's 512 items are from the queue apart, want half", apart)
 	}
 }
 
 func TestLargeItemsOfOneKindDoNotShutTheOtherOut(t *testing.T) {
 	limit := Size{Items: 2048, Bytes: 1 << 20}
-	for _, large := range []uint64{0, Apart} {
+	for _, large := range []uint64{0, attempt} {
 		for _, bytes := range []int{limit.Bytes / turnItems, limit.Bytes / 4, 2 * limit.Bytes} {
 			var b Batcher[uint64]
 			for range 1000 {
-				b.Add(1|large, large, bytes)
+				b.Add(Queue{1, large == attempt}, large, bytes)
 			}
 			for range 20 {
-				small := large ^ Apart
-				b.Add(2|small, small, 100)
+				small := large ^ attempt
+				b.Add(Queue{2, small == attempt}, small, 100)
 				if !slices.Contains(b.Cut(b.Cut(nil, limit), limit), small) {
 					t.Fatalf("an item waited for over two entries behind those of %d bytes in queue %#x", bytes, 1|large)
 				}
@@ -121,12 +124,12 @@ func TestLargeItemsOfOneKindDoNotShutTheOtherOut(t *testing.T) {
 	}
 }
 
-func TestPlainItemsFillAnEntryOnlyIfNoneApartWaits(t *testing.T) {
+func TestOtherItemsFillAnEntryOnlyIfNoAttemptWaits(t *testing.T) {
 	var b Batcher[uint64]
 	for table := range uint64(5000) {
-		b.Add(table, table, 1)
+		b.Add(Queue{Table: table}, table, 1)
 	}
-	b.Add(7|Apart, Apart, 1)
+	b.Add(Queue{7, true}, attempt, 1)
 	limit := Size{Items: 512, Bytes: 1 << 20}
 	if first, second := len(b.Cut(nil, limit)), len(b.Cut(nil, limit)); first != 257 || second != 512 {
 		t.Errorf("the entries have %d and %d items, want 257 and 512", first, second)
@@ -141,7 +144,7 @@ func TestPlainItemsSaveUpNothingWhileTheyHaveNoRoom(t *testing.T) {
 	cut := func(plainBytes int) (apart int) {
 		for kind, bytes := range []int{plainBytes, 900} {
 			for ; waiting[kind] < 2048; waiting[kind]++ {
-				b.Add(uint64(kind)*Apart|uint64(waiting[kind]%64), uint64(kind), bytes)
+				b.Add(Queue{uint64(waiting[kind] % 64), kind == 1}, uint64(kind), bytes)
 			}
 		}
 		for _, kind := range b.Cut(nil, limit) {

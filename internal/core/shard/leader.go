@@ -125,18 +125,15 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 
 // queueOf names the queue in which a command waits: its table's id, or 0 if it has none. A table's
 // attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
-func (l *leader) queueOf(cmd *wire.Command) uint64 {
+func (l *leader) queueOf(cmd *wire.Command) batcher.Queue {
 	if token, ok := cmd.Token(); ok {
 		table, attempt := l.catalog.TableOfToken(token)
-		if attempt {
-			return table | batcher.Apart
-		}
-		return table
+		return batcher.Queue{Table: table, Attempts: attempt}
 	}
 	if t := l.catalog.Table(cmd.TableName()); t != nil {
-		return t.ID()
+		return batcher.Queue{Table: t.ID()}
 	}
-	return cmd.TableID()
+	return batcher.Queue{Table: cmd.TableID()}
 }
 
 // backlog returns how many entries the waiting commands would fill.
