@@ -83,7 +83,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	fmt.Fprintf(out.stdout, "Cluster %016x is ready: %s, %s.\nTo use it: export TAMP_CLUSTER=%s\n",
 		genesis.ClusterId, plural(len(nodes), "node"), plural(int(genesis.Shards), "shard"), printable(cluster))
 	if c.Restore != "" {
-		fmt.Fprintln(out.stdout, "Deleting is paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting")
+		fmt.Fprintln(out.stdout, "Deleting and retention are paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting; tamp resume --all --retention")
 	}
 	return nil
 }

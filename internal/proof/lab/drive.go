@@ -187,6 +187,9 @@ func (b *bench) awaitDrain(ctx context.Context, allFed func() bool) error {
 		case b.cells > 0:
 			// The policy decides how many jobs a shared cell needs.
 			return t.quietFor() > drainedAfter+longest, nil
+		case b.overwrites():
+			// A cell that is fed often enough also merges its jobs' outputs.
+			return t.jobs.Load() >= t.fed.Load() && t.quietFor() > drainedAfter+longest, nil
 		}
 		return t.jobs.Load() >= t.fed.Load(), nil
 	})
