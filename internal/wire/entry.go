@@ -110,3 +110,17 @@ func (r *EntryReader) Err() error {
 	}
 	return r.err
 }
+
+// Peek calls f for each result among the next n commands, and leaves the reader where it was.
+func (r *EntryReader) Peek(n int, f func(result string)) {
+	ahead := r.packed
+	for ; n > 0 && ahead.rest != ""; n-- {
+		header := ahead.uvarint()
+		if header%2 == 1 {
+			ahead.uvarint()
+			f(ahead.take(header / 2))
+		} else {
+			ahead.take(header / 2)
+		}
+	}
+}

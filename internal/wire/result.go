@@ -55,6 +55,18 @@ func (x *Result) Unpack(packed string) error {
 	return x.UnmarshalVT([]byte(r.rest))
 }
 
+// PeekResult returns the table and the runs of a packed result, without reading the rest.
+func PeekResult(packed string) (table uint64, runs string) {
+	r := packedReader{rest: packed}
+	r.token()
+	r.take(8)
+	r.string()
+	table = r.uvarint()
+	r.string()
+	r.uvarint()
+	return table, r.string()
+}
+
 var errCutShort = errors.New("it is cut short")
 
 func appendString[T string | []byte](b []byte, s T) []byte {

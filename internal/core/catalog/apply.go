@@ -11,7 +11,14 @@ import (
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
 	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
+	var w warmer
 	for i, cmd := range e.GetCommands() {
+		if i%warmBatch == 0 {
+			for _, next := range e.Commands[i:min(i+warmBatch, len(e.Commands))] {
+				w.note(next.GetResult())
+			}
+			c.warm(&w)
+		}
 		outcomes[i] = c.apply(cmd)
 	}
 	c.endEntry()
@@ -23,7 +30,13 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
 	c.replaying = true
 	c.beginEntry(e.TimeMs, e.AgeMs)
+	var w warmer
 	for cmd := range e.Commands {
+		if commands%warmBatch == 0 {
+			w.note(cmd.GetResult())
+			e.Peek(warmBatch-1, w.note)
+			c.warm(&w)
+		}
 		c.apply(cmd)
 		commands++
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // A cycle makes the log of the whole life of jobs: ten ingests of one file each into a cell of one of
-// 1,000 skewed tables, with tokens from blocks; a grant; its result; and the collector's report.
+// 4,000 skewed tables, with tokens from blocks; a grant; its result; and the collector's report.
 type cycle struct {
 	*Catalog
 	random *rand.Rand
@@ -88,7 +88,7 @@ func (c *cycle) step(ingests int) {
 var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000}
 
 func runCycle(jobs int) *cycle {
-	const tables, openCells, perEntry = 1000, 600, 200
+	const tables, openCells, perEntry = 4000, 6000, 200
 	random := rand.New(rand.NewPCG(1, 0))
 	c := &cycle{Catalog: New(0, 1, cycleSettings), random: random, zipf: rand.NewZipf(random, 1.1, 1, tables-1), cells: make([]*cycleCell, openCells)}
 	for i := range tables {
