@@ -24,4 +24,4 @@ files, and a cell may hold a single run, so nothing may be paid for each cell ei
   the same answer, and a table that nobody reads never pays for copy-on-write.
 - Verdicts are 16 bytes in pages indexed by the token's counter. Garbage is a packed log for each table.
 
-**Cost.** Every change copies a page, and finding a run in a page is a scan.
+**Cost.** Every change copies a page, and finding a run in a page is a scan. So a cell's newest runs now wait in [a slab](slabs.md).
