@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -30,6 +32,8 @@ type RunWriter struct {
 	// named counts the files of all runs, so that no name is used twice.
 	named int
 	err   error
+	// uploads is set if files are uploaded in the background.
+	uploads *errgroup.Group
 
 	// files are the run's so far. The last is being written if out is set, and its MaxKey is then the last key added.
 	files  []*tampv1.File
@@ -128,24 +132,45 @@ func (w *RunWriter) startFile(key []byte) (err error) {
 func (w *RunWriter) endFile() error {
 	out, file := w.out, w.files[len(w.files)-1]
 	w.out = nil
-	defer out.Close()
-	if err := w.writer.Close(); err != nil {
+	if err := w.seal(out, file); err != nil {
+		out.Close()
 		return err
 	}
-	if w.readsBack {
-		err := w.readBack(out, file)
-		if _, own := errors.AsType[*worker.ScratchError](err); own {
-			return err
-		} else if err != nil {
-			return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
-		}
+	if w.uploads == nil {
+		return w.upload(out, file)
 	}
+	w.uploads.Go(func() error { return w.upload(out, file) })
+	return context.Cause(w.ctx)
+}
+
+// seal writes the end of a file, and checks it if that is asked for.
+func (w *RunWriter) seal(out *worker.Output, file *tampv1.File) error {
+	if err := w.writer.Close(); err != nil || !w.readsBack {
+		return err
+	}
+	err := w.readBack(out, file)
+	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil {
+		return err
+	}
+	return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
+}
+
+func (w *RunWriter) upload(out *worker.Output, file *tampv1.File) error {
 	stored, err := out.Finish(w.ctx)
 	if err != nil {
 		return err
 	}
 	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
 	return nil
+}
+
+// UploadInBackground lets up to limit files upload while the next are written, which pays if there are many runs.
+// Call it before the first Add. The files that EndRun returns are then complete, and in the store, only once wait
+// has returned nil. Add nothing after wait.
+func (w *RunWriter) UploadInBackground(limit int) (wait func() error) {
+	w.uploads, w.ctx = errgroup.WithContext(w.ctx)
+	w.uploads.SetLimit(limit)
+	return w.uploads.Wait
 }
 
 // readBack requires a finished file to hold the rows that were added to it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,6 +154,9 @@ func (b *rowBatch) checkDeletes(ctx context.Context, conn *connection) error {
 	})
 }
 
+// A put into many cells would otherwise spend its time waiting for the store, once for each.
+const uploadsAtOnce = 16
+
 // upload writes one run for each cell that has rows.
 func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 	f, err := formatOf(ingest.Table)
@@ -164,6 +168,7 @@ func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *clien
 		return nil, err
 	}
 	defer writer.Close()
+	uploaded := writer.UploadInBackground(uploadsAtOnce)
 	var runs []*tampv1.Run
 	endRun := func() error {
 		files, err := writer.EndRun()
@@ -193,5 +198,5 @@ func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *clien
 	if err == nil {
 		err = endRun()
 	}
-	return runs, err
+	return runs, cmp.Or(uploaded(), err)
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
 )
 
 type filterFlags struct {
@@ -170,14 +170,14 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer snapshot.Close()
-		if err := c.printRows(ctx, out, store, snapshot); err != nil || c.Guard == "" {
+		if err := c.printRows(ctx, out, newReadAhead(store, snapshot.Runs), snapshot); err != nil || c.Guard == "" {
 			return err
 		}
 		return writeGuard(c.Guard, snapshot, c.cells())
 	})
 }
 
-func (c *scanCmd) printRows(ctx context.Context, out *console, store *s3store.Store, snapshot *client.Snapshot) error {
+func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Store, snapshot *client.Snapshot) error {
 	if snapshot.Table.Spec.Format == parquet.Name {
 		return c.scanParquet(ctx, out, store, snapshot)
 	}

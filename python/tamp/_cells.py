@@ -48,10 +48,12 @@ def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[
             "row": pa.arange(0, len(rows)),
         }
     )
-    rows = without_views(rows)
     groups = cells.group_by(["partition", "window"], use_threads=False).aggregate([("row", "list")])
+    # One take for all the cells, since each take joins a table's chunks first.
+    rows, start = without_views(rows).take(pc.list_flatten(groups["row_list"])), 0
     for name, number, members in zip(groups["partition"], groups["window"], groups["row_list"], strict=True):
-        yield name.as_py(), number.as_py(), rows.take(members.values)
+        yield name.as_py(), number.as_py(), rows.slice(start, len(members))
+        start += len(members)
 
 
 def _is_one(window: Any) -> bool:

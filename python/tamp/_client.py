@@ -10,7 +10,7 @@ import pyarrow as pa
 from ._cells import Partitions, Windows, by_cell
 from ._columns import columns_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
-from ._flush import Append, Appended, FlushError, flush
+from ._flush import Append, Appended, FlushError, flush, in_parallel
 from ._follow import Follower
 from ._keys import Key
 from ._lease import Grant, Lease
@@ -208,12 +208,15 @@ class Client:
         # Declarations only grow, so rows that fit the lease's spec fit every later one.
         adds_columns = declared.admit(own) != declared
         target_bytes = int(spec["policy"]["target_file_bytes"])
-        runs: list[Message] = []
+
+        def write_run(numbered: tuple[int, tuple[str, int, pa.Table]]) -> Message:
+            number, (partition, window, cell) = numbered
+            parts = SortedRows(cell, own).parts(target_bytes)
+            files = [self._upload(lease, f"{number}-{i}.parquet", part) for i, part in enumerate(parts)]
+            return {"partition": partition, "window": window, "files": files}
+
         try:
-            for partition, window, cell in by_cell(rows, append.partition, append.window):
-                parts = SortedRows(cell, own).parts(target_bytes)
-                files = [self._upload(lease, f"{len(runs)}-{i}.parquet", part) for i, part in enumerate(parts)]
-                runs.append({"partition": partition, "window": window, "files": files})
+            runs = in_parallel(write_run, list(enumerate(by_cell(rows, append.partition, append.window))))
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
                 self._declare(spec["name"], own)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import KW_ONLY, dataclass
+from typing import TypeVar
 
 import pyarrow as pa
 
@@ -19,6 +20,9 @@ _MAX_LEASES = 3
 _APPENDS_PER_ROUND = 1000
 _UPLOAD_THREADS = 8
 _RELEASE_TIMEOUT = 2.0
+
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -160,12 +164,15 @@ def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[
             part.outcome = error
         return part, lease, runs
 
-    if len(leased) == 1:
-        written = [upload(leased[0])]
-    else:
-        with ThreadPoolExecutor(_UPLOAD_THREADS, "tamp-upload") as pool:
-            written = list(pool.map(upload, leased))
-    return [(part, lease, runs) for part, lease, runs in written if part.outcome is None]
+    return [(part, lease, runs) for part, lease, runs in in_parallel(upload, leased) if part.outcome is None]
+
+
+def in_parallel(upload: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
+    """After an error it starts no more."""
+    if len(items) == 1:
+        return [upload(items[0])]
+    with ThreadPoolExecutor(_UPLOAD_THREADS, "tamp-upload") as pool:
+        return list(pool.map(upload, items))
 
 
 def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]], held: set[Grant]) -> None:
