@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,7 +26,7 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return nil
 	}
 	switch r := request.(type) {
-	case *tampv1.SessionRequest, *tampv1.BatchRequest:
+	case *codec.Request, *tampv1.BatchRequest:
 		return nil // Their calls are confined one by one.
 	case *tampv1.RenewRequest, *tampv1.CommitRequest, *tampv1.ReleaseRequest, *tampv1.DeclineRequest:
 		return nil // These reach only the caller's own leases.
