@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"sync"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	footer "github.com/parquet-go/parquet-go/format"
@@ -29,6 +30,18 @@ func padded(buffer *[]byte, n int) []byte {
 	}
 	*buffer = (*buffer)[:n]
 	return *buffer
+}
+
+// spare has buffers for bytes that are needed only while a page is decoded, so that readers need not each have one.
+var spare = sync.Pool{New: func() any { return new([]byte) }}
+
+func borrow() *[]byte { return spare.Get().(*[]byte) }
+
+// giveBack keeps no buffer of an unusual size, which would then stay in use and outside any job's budget.
+func giveBack(buffer *[]byte) {
+	if cap(*buffer) <= 2<<20 {
+		spare.Put(buffer)
+	}
 }
 
 func levelWidth(most byte) uint { return uint(bits.Len8(most)) }
@@ -78,8 +91,8 @@ type pageSource struct {
 	// next is the offset of the next page's header.
 	next, end int64
 	header    footer.PageHeader
-	// packed holds the header, and then the stored bytes of a page.
-	packed []byte
+	// encoded holds the header.
+	encoded []byte
 }
 
 func (p *pageSource) open(file io.ReaderAt, chunk *footer.ColumnMetaData) {
@@ -92,7 +105,7 @@ func (p *pageSource) more() bool { return p.next < p.end }
 // readHeader moves to the next page, and checks the sizes in its header.
 func (p *pageSource) readHeader() error {
 	for size := int64(headerGuess); ; size *= 16 {
-		encoded := padded(&p.packed, int(min(size, p.end-p.next)))
+		encoded := padded(&p.encoded, int(min(size, p.end-p.next)))
 		if err := ReadAt(p.file, encoded, p.next); err != nil {
 			return err
 		}
@@ -145,7 +158,8 @@ func (p *pageSource) readBody(buffer *[]byte) ([]byte, error) {
 	compressed := p.codec != footer.Uncompressed && (!v2.IsCompressed.Valid || v2.IsCompressed.V)
 	into := buffer
 	if compressed {
-		into = &p.packed
+		into = borrow()
+		defer giveBack(into)
 	}
 	stored := padded(into, int(h.CompressedPageSize))
 	if err := ReadAt(p.file, stored, p.next-int64(len(stored))); err != nil {

@@ -90,7 +90,12 @@ func (r *valueReader) newPage() *[]byte { return &r.renew(&r.page).body }
 
 func (r *valueReader) readDictionary(pages *pageSource) error {
 	b := r.renew(&r.dictionary)
-	body, err := pages.readBody(&b.body)
+	into := &b.body
+	if !r.leaf.HasTexts() {
+		into = borrow()
+		defer giveBack(into)
+	}
+	body, err := pages.readBody(into)
 	if err != nil {
 		return err
 	}
@@ -99,6 +104,7 @@ func (r *valueReader) readDictionary(pages *pageSource) error {
 		return errShort
 	}
 	r.layout, r.plain = plain, body
+	defer func() { r.plain = nil }()
 	if !r.leaf.HasTexts() {
 		return r.readNumbers(Resize(&r.numbers, n))
 	}
