@@ -51,7 +51,7 @@ func CheckFile(declared, found *tampv1.File) error {
 // One connection to a remote store carries far less than a worker can merge, so another is used for each such part of a job.
 const bytesPerConnection = 16 << 20
 
-// mergeFiles copies each input with one request, which a format that reads column by column could not do for itself.
+// mergeFiles copies each input from start to end, which a format that reads column by column could not do for itself.
 func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMerger) (worker.Result, error) {
 	var all []*Input
 	var total uint64

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 )
 
 // A range is read in requests of up to chunkBytes, so that each has a time limit and can be repeated.
@@ -35,13 +36,18 @@ type rangeReader struct {
 	buffer, unread []byte
 }
 
+// chunkBuffers saves a merge from clearing, and the system from mapping, a new buffer for each large input.
+var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
 func (r *rangeReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
 		chunk := int(min(r.left, chunkBytes))
 		if len(p) >= chunk {
 			return r.fetch(p[:chunk])
 		}
-		if r.buffer == nil {
+		if r.buffer == nil && chunk > chunkBytes/4 {
+			r.buffer = chunkBuffers.Get().(*[chunkBytes]byte)[:]
+		} else if r.buffer == nil {
 			r.buffer = make([]byte, chunk)
 		}
 		n, err := r.fetch(r.buffer[:chunk])
@@ -52,6 +58,10 @@ func (r *rangeReader) Read(p []byte) (int, error) {
 	}
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
+	if len(r.unread) == 0 && r.left == 0 && len(r.buffer) == chunkBytes {
+		chunkBuffers.Put((*[chunkBytes]byte)(r.buffer))
+		r.buffer = nil
+	}
 	return n, nil
 }
 
