@@ -55,7 +55,7 @@ func (c *Catalog) Worst() []*tampv1.Table {
 	})
 	var worst []*tampv1.Table
 	for _, t := range candidates[:min(len(candidates), WorstTables)] {
-		worst = append(worst, t.Info())
+		worst = append(worst, t.Status())
 	}
 	return worst
 }
@@ -85,6 +85,17 @@ func (t *Table) Troubled(yield func(*Job) bool) {
 	if t.troubled != nil {
 		t.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) })
 	}
+}
+
+// Status is Info and what takes a pass over the table's jobs.
+func (t *Table) Status() *tampv1.Table {
+	info := t.Info()
+	for _, job := range t.jobList {
+		if job.lease != nil {
+			info.RunningJobs++
+		}
+	}
+	return info
 }
 
 // JobCounts returns how many jobs the table has, how many of them have gone wrong, and how many of those are quarantined.

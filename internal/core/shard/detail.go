@@ -22,7 +22,7 @@ func (s *Shard) Detail(now time.Duration, table string) *tampv1.NodeDetail {
 	}
 	if t := s.catalog.Table(table); t != nil {
 		s.dispatcher.SetTime(now)
-		detail.Diagnosis = &tampv1.Diagnosis{Table: t.Info(), Findings: s.dispatcher.Explain(t)}
+		detail.Diagnosis = &tampv1.Diagnosis{Table: t.Status(), Findings: s.dispatcher.Explain(t)}
 		if why := cmp.Or(s.leader.slowLog(), s.dispatcher.Throttle(s.leader.backlog())); why != "" {
 			detail.Diagnosis.Findings = append(detail.Diagnosis.Findings, &tampv1.Finding{
 				Kind: tampv1.FindingKind_FINDING_KIND_THROTTLED,

@@ -52,7 +52,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {
 					if at, _ := slices.BinarySearchFunc(best, m, compareMatches); at < searchResults {
-						m.table = t.Info()
+						m.table = t.Status()
 						best = slices.Insert(best[:min(len(best), searchResults-1)], at, m)
 					}
 				}

@@ -159,3 +159,35 @@ func TestAStoreThatHangsIsNotHealthy(t *testing.T) {
 	b.await("#alerts", "n1 cannot use the store")
 	b.await("#summary", "warning")
 }
+
+func TestThePageShowsBytesAndEachTablesShareOfTheWorkers(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, &tampv1.Settings{LeaseMs: 3_600_000})[0]
+	for table, jobs := range map[string]int64{"large": 3, "small": 1} {
+		create(t, n, table, "f")
+		for window := range jobs {
+			ingest(t, n, table, window, 1<<20, 1<<20, 1<<20, 1<<20)
+		}
+	}
+	// The worker takes all four jobs, and keeps a fifth slot idle.
+	work := func() error {
+		_, err := n.Poll(t.Context(), &tampv1.PollRequest{Formats: []string{"f"}, Worker: "w", Build: "b", Slots: 5, WaitMs: 1000})
+		return err
+	}
+	go func() {
+		for t.Context().Err() == nil {
+			_ = work()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+
+	b := newBrowser(t)
+	b.open("http://" + n.Address)
+	b.await("#totals", "Live size16 MiB", "Waiting for a slot0 jobs", "Garbage0 files, 0 B")
+	b.await("#worst tbody tr:first-child", "large", "60%")
+	b.await("#worst tbody tr:last-child", "small", "20%")
+	b.act("#search", "value", object{"text": "small"})
+	b.await("#found", "20%")
+	b.act("#worst a", "click", object{})
+	b.await("#table", "60%, with weight 1", "12 MiB")
+	b.wantClean()
+}

@@ -380,8 +380,10 @@ type Table struct {
 	// In a newest-wins table, the rows above each cell's oldest run. At most this many rows are overwritten or deleted.
 	OverlaidRows uint64 `protobuf:"varint,71,opt,name=overlaid_rows,json=overlaidRows,proto3" json:"overlaid_rows,omitempty"`
 	// The size of garbage_files, and of the replaced files that stay because a backup names them.
-	GarbageBytes  uint64 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	BackupBytes   uint64 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
+	GarbageBytes uint64 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	BackupBytes  uint64 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
+	// Those of jobs that hold a worker's slot. Set only in a status, and in a search for tables.
+	RunningJobs   uint64 `protobuf:"varint,120,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *Table) GetGarbageBytes() uint64 {
 func (x *Table) GetBackupBytes() uint64 {
 	if x != nil {
 		return x.BackupBytes
+	}
+	return 0
+}
+
+func (x *Table) GetRunningJobs() uint64 {
+	if x != nil {
+		return x.RunningJobs
 	}
 	return 0
 }
@@ -1249,7 +1258,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\x8d\x06\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xb0\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1276,7 +1285,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
 	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
 	"\rgarbage_bytes\x18H \x01(\x04R\fgarbageBytes\x12!\n" +
-	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\"|\n" +
+	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\x12!\n" +
+	"\frunning_jobs\x18x \x01(\x04R\vrunningJobs\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

@@ -216,6 +216,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunningJobs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningJobs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HeldByBackupUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldByBackupUnixMs))
 		i--
@@ -1072,6 +1079,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.HeldByBackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldByBackupUnixMs))
+	}
+	if m.RunningJobs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningJobs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2268,6 +2278,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldByBackupUnixMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningJobs", wireType)
+			}
+			m.RunningJobs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningJobs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,5 +1,5 @@
 import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } from "./dom.js";
-import { bytes, clock, count, plural, rate, seconds, word } from "./units.js";
+import { bytes, clock, count, plural, rate, seconds, share, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
 
@@ -81,11 +81,15 @@ export function totals({ totals: t, shards }) {
   return [heading("Catalog"), facts({
     Tables: count(t.tables),
     "Live files": count(t.files),
+    "Live size": bytes(t.bytes),
+    "Dead rows": `at most ${count(t.overlaid_rows)}`,
+    "Waiting for a slot": `${plural(t.ready_jobs, "job")}, ${bytes(t.ready_bytes)}`,
     "Jobs committed": count(t.committed_jobs),
     Ingested: bytes(t.ingested_bytes),
     "Written by merges": bytes(t.merged_bytes),
     "Write amplification": t.ingested_bytes > 0 ? `${rate(1 + t.merged_bytes / t.ingested_bytes)}×` : "–",
-    "Garbage files": count(t.garbage_files),
+    Garbage: `${plural(t.garbage_files, "file")}, ${bytes(t.garbage_bytes)}`,
+    "Kept for backups": bytes(t.backup_bytes),
     "Held files": count(t.held_files),
     "Quarantined runs": count(t.quarantined_runs),
     "Expired leases": count(t.expired_leases),
@@ -93,24 +97,26 @@ export function totals({ totals: t, shards }) {
   })];
 }
 
-export function tables(list, ifEmpty) {
+// slots is how many all the workers have.
+export function tables(list, slots, ifEmpty) {
   const most = Math.max(...list.map((t) => t.backlog_runs));
   return grid(list, [
     ["Table", (t) => [tableLink(t.spec.name), " ", t.merging_paused && badge("warn", "paused")], "wide"],
     ["Backlog", (t) => count(t.backlog_runs), "number"],
     ["", (t) => meter(t.backlog_runs, most)],
     ["Jobs", (t) => count(t.jobs), "number"],
+    ["Of all slots", (t) => share(t.running_jobs, slots), "number"],
     ["Files", (t) => count(t.files), "number"],
     ["Size", (t) => bytes(t.bytes), "number"],
   ], ifEmpty);
 }
 
 // Only leaders rank their tables.
-export function worst({ genesis, shards, worst_tables }) {
+export function worst({ genesis, shards, worst_tables, slots }) {
   const whole = shards.filter(({ state }) => word(state) === "leader").length === genesis.shards;
   return [
     heading("Worst tables", whole ? "by backlog" : badge("warn", "only of shards that have a leader")),
-    tables(worst_tables, whole ? "No table has a backlog." : "None is known."),
+    tables(worst_tables, slots, whole ? "No table has a backlog." : "None is known."),
   ];
 }
 

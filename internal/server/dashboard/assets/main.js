@@ -15,6 +15,9 @@ const OTHERS_LATE_MS = 8_000;
 
 const element = (id) => document.getElementById(id);
 
+// Of all the workers, as of the latest overview.
+let slots = 0;
+
 // The plots keep their readings whichever view is open.
 function watchCluster() {
   const { signal } = new AbortController();
@@ -38,7 +41,7 @@ function watchCluster() {
     const after = whole ? 0 : past.samples.at(-1)?.time ?? 0;
     const overview = await get("overview", { history_after_ms: after }, signal);
     past = extend(after === 0 ? noPast : past, overview.history);
-    [last, failure, whole] = [overview, undefined, false];
+    [last, failure, whole, slots] = [overview, undefined, false, overview.slots];
     show("summary", cluster.summary(overview));
     show("alerts", overview.warnings.map((text) => notice(overview.ready ? "warn" : "bad", text)));
     show("events", cluster.events(past.events));
@@ -66,7 +69,7 @@ function watch(id, { every, signal }, load, view) {
 function watchTable(place, signal) {
   show("diagnosis", diagnosisView(place));
   show("picture");
-  watch("diagnosis", { every: 2000, signal }, async () => (await get("overview", { table: place.table }, signal)).diagnosis, (d) => diagnosisView(place, d));
+  watch("diagnosis", { every: 2000, signal }, async () => (await get("overview", { table: place.table }, signal)).diagnosis, (d) => diagnosisView(place, d, slots));
   const query = place.cell === undefined ? { sketch: true } : { sketch: true, first_cell: place.cell };
   watch("picture", { every: 2000, signal }, async () => (await get(`tables/${encodeURIComponent(place.table)}`, query, signal)).sketch, (s) => pictureView(place, s));
 }
@@ -86,7 +89,7 @@ function search() {
   forget("found");
   if (text.trim() === "") return show("found");
   const view = (found) => found instanceof Error ? notice("bad", found.message)
-    : [heading("Tables found", found.more && "there are more; keep typing"), cluster.tables(found.tables, "No table's name has that in it.")];
+    : [heading("Tables found", found.more && "there are more; keep typing"), cluster.tables(found.tables, slots, "No table's name has that in it.")];
   setTimeout(() => signal.aborted || watch("found", { every: 3000, signal }, () => findTables(text, FOUND_SHOWN, signal), view), TYPING_PAUSE_MS);
 }
 

@@ -1,5 +1,5 @@
 import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "./dom.js";
-import { bytes, count, plural, seconds, word } from "./units.js";
+import { bytes, count, plural, seconds, share, word } from "./units.js";
 
 const ROW_PX = 640;
 
@@ -10,14 +10,17 @@ const findingTones = {
 
 const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
 
-const describe = (table) => facts({
+const describe = (table, slots) => facts({
   Backlog: count(table.backlog_runs),
   Jobs: count(table.jobs),
+  "Of all slots": `${share(table.running_jobs, slots)}, with weight ${table.spec.policy.weight || 1}`,
   Runs: count(table.runs),
   Files: count(table.files),
   Rows: count(table.rows),
   Size: bytes(table.bytes),
-  "Garbage files": count(table.garbage_files),
+  "Dead rows": `at most ${count(table.overlaid_rows)}`,
+  Garbage: `${plural(table.garbage_files, "file")}, ${bytes(table.garbage_bytes)}`,
+  "Kept for backups": bytes(table.backup_bytes),
   "Fan-in": table.spec.policy.fan_in,
   "Full run": bytes(table.spec.policy.full_run_bytes),
   "Quiet time": seconds(table.spec.policy.quiet_ms / 1000),
@@ -90,7 +93,7 @@ function picture(place, sketch) {
 export const pictureView = (place, sketch) => (sketch instanceof Error ? h("p", { class: "dim" }, `No picture: ${sketch.message}`) : picture(place, sketch));
 
 // diagnosis is missing until it arrives, and an Error if its call failed.
-export function diagnosisView(place, diagnosis) {
+export function diagnosisView(place, diagnosis, slots) {
   const table = diagnosis?.table;
   return [
     h("div", { class: "heading" },
@@ -101,6 +104,6 @@ export function diagnosisView(place, diagnosis) {
       const tone = findingTones[word(kind)] ?? "dim";
       return notice(tone, badge(tone, word(kind)), " ", text);
     }),
-    table && describe(table),
+    table && describe(table, slots),
   ];
 }

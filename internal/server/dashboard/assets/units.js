@@ -15,6 +15,8 @@ function scaled(n, units) {
 const byteUnits = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"].map((unit, i) => [1024 ** i, unit]);
 export const bytes = (n) => scaled(n, byteUnits);
 export const seconds = (n) => scaled(n, [[1e-3, "ms"], [1, "s"], [60, "min"], [3600, "h"], [86400, "d"]]);
+// Two readings are of different moments, so a part can seem larger than its whole.
+export const share = (part, total) => `${count((100 * part) / Math.max(1, part, total))}%`;
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 // "JOB_STATE_RUNNING" gives "running".
