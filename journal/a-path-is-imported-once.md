@@ -1,5 +1,7 @@
 # A path is imported once, for ever
 
+**This stands, with one exception:** [an import that nothing has used can be undone](undoing-an-import.md), which frees its paths.
+
 **Problem.** Tamp's own names are unique because a token is in each. An imported name has none. If two tables, or a
 dropped table and its successor, could hold one object, releasing it from one would delete it under the other. The rule has
 to hold across shards, which share no log, and an interrupted import has to resume exactly. Only the chosen

@@ -44,3 +44,14 @@ that is a new stored field for one format, and a changed policy has the same eff
 
 pyarrow's AWS SDK has one switch, `AWS_EC2_METADATA_DISABLED`. Setting it for good would take the instance role from the program's other AWS clients, so it is set only
 while the filesystem is made. A test points the SDK at a mock and counts no request, and some once the address is configured.
+
+## Filters that lose rows
+
+**Decision, which stands.** DuckDB gets a view that hands on only the filters that it and pyarrow read alike, and files with NaN are written without bounds for those columns.
+Given the dataset itself, DuckDB lets pyarrow filter, and the two differ on NaN and on nanoseconds. A warning in the guide was the earlier answer, and the default still lost rows.
+The price is that a filter on floats skips no row groups.
+
+## Reading one key
+
+One key of a table of 20 million rows (158 MB, not merged) takes 56 ms and reads one row group, which is 4.6% of the bytes. The aim was 1%.
+Row groups of 8 MiB in place of 32 gave 1.2%, but made the files 10% larger, so they were not kept. pyarrow's datasets do not use Parquet's page index, which would give both.
