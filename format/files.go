@@ -48,8 +48,14 @@ func CheckFile(declared, found *tampv1.File) error {
 	return nil
 }
 
-// One connection to a remote store carries far less than a worker can merge, so another is used for each such part of a job.
-const bytesPerConnection = 16 << 20
+const (
+	// One connection to a remote store carries far less than a worker can merge, so another is used for each such
+	// part of a job, up to maxConnections.
+	bytesPerConnection = 16 << 20
+	maxConnections     = 8
+	// About what a store's client holds for each transfer.
+	transferBytes = 8 << 20
+)
 
 // mergeFiles copies each input from start to end, which a format that reads column by column could not do for itself.
 func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMerger) (worker.Result, error) {
@@ -63,22 +69,37 @@ func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMe
 			all, total = append(all, &runs[i][j]), total+file.Bytes
 		}
 	}
+	connections := max(r.store.width(), int(min(total/bytesPerConnection, maxConnections)))
+	scratches := make([]*worker.Scratch, min(connections, len(all), int(max(task.MemoryLimit()/2/transferBytes, 1))))
+	for i := range scratches {
+		scratches[i] = task.NewScratch()
+		defer scratches[i].Close()
+	}
+	release, err := task.ReserveMemory(ctx, int64(min(total, uint64(len(scratches))*transferBytes)))
+	if err != nil {
+		return worker.Result{}, err
+	}
+	err = r.copyInputs(ctx, task, all, scratches)
+	release()
+	if err != nil {
+		return worker.Result{}, err
+	}
+	return codec.MergeFiles(ctx, task, runs)
+}
+
+// copyInputs fills each scratch from a connection of its own.
+func (r *merger) copyInputs(ctx context.Context, task *worker.Task, inputs []*Input, scratches []*worker.Scratch) error {
 	group, copying := errgroup.WithContext(ctx)
 	var taken atomic.Int64
-	for range min(max(r.store.width(), int(min(total/bytesPerConnection, maxOpening))), len(all)) {
-		scratch := task.NewScratch()
-		defer scratch.Close()
+	for _, scratch := range scratches {
 		group.Go(func() (err error) {
-			for i := taken.Add(1) - 1; int(i) < len(all) && err == nil; i = taken.Add(1) - 1 {
-				all[i].Data, err = r.copyInput(copying, task, all[i].File, scratch)
+			for i := taken.Add(1) - 1; int(i) < len(inputs) && err == nil; i = taken.Add(1) - 1 {
+				inputs[i].Data, err = r.copyInput(copying, task, inputs[i].File, scratch)
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return worker.Result{}, err
-	}
-	return codec.MergeFiles(ctx, task, runs)
+	return group.Wait()
 }
 
 func (r *merger) copyInput(ctx context.Context, task *worker.Task, file *tampv1.File, to *worker.Scratch) (*io.SectionReader, error) {

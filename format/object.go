@@ -34,7 +34,8 @@ func windowOf(file *tampv1.File, limit int64) int64 {
 	return max(int64(min(file.Bytes/windowsPerFile, uint64(limit))), minWindow)
 }
 
-// readingBytes is about the memory that a merge needs to read its runs, with their formats' blocks and indexes.
+// readingBytes is about the memory that a merge needs to read its runs, with their formats' blocks and indexes,
+// and to upload its outputs.
 func readingBytes(runs []*tampv1.Run, limit int64) (total int64) {
 	for _, run := range runs {
 		var most int64
@@ -43,7 +44,7 @@ func readingBytes(runs []*tampv1.Run, limit int64) (total int64) {
 		}
 		total += most
 	}
-	return total
+	return total + min(total, 3*transferBytes)
 }
 
 // openObject fetches a small file, or the end of a large one, where formats keep their footers.

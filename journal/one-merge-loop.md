@@ -1,5 +1,7 @@
 # One merge loop, and how it reads
 
+**Partly overturned.** Formats of keys and values still share this loop. Parquet now [merges by column](parquet-by-columns.md), and uses the loop only for scans.
+
 **Problem.** The rules that keep rows safe are the same for every format: which row wins, what is counted as dropped, when an input is bad, and where a file may end.
 A format that wrote them again could get them wrong again. So a format gives only rows of (key, value, tombstone), and Parquet encodes its columns into those.
 

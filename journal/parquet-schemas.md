@@ -1,5 +1,8 @@
 # Where a Parquet table's schema lives, and how types survive
 
+**Partly overturned.** The schema still lives in the format options. An output no longer takes one input's metadata, and types need not be equal: see
+[what values mean](parquet-marks.md). parquet-go's page reader and writer, and so the workarounds below, [are gone](parquet-by-columns.md).
+
 **Problem.** An incompatible file must be refused at ingest, a new nullable column must merge, and the coordinator never opens a file.
 
 | The schema is in | Why not |
