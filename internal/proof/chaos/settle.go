@@ -201,12 +201,29 @@ func (r *run) sweptIncarnations(ctx context.Context) (map[string]bool, error) {
 	return swept, nil
 }
 
+// anythingToCollect fails while the lab's own cluster has files that left their tables, dropped ones included.
+// Its one remaining backup names only live files.
+func (r *run) anythingToCollect(ctx context.Context) error {
+	if r.external() {
+		return nil
+	}
+	statuses, err := r.cluster.whole(ctx)
+	for _, status := range statuses {
+		for _, shard := range status.GetShards() {
+			if shard.GetBackupFiles()+shard.GetGarbageFiles() > 0 {
+				return fmt.Errorf("shard %d has %d files of garbage, and keeps %d for backups", shard.GetShard(), shard.GetGarbageFiles(), shard.GetBackupFiles())
+			}
+		}
+	}
+	return err
+}
+
 // garbageLeft records the store's inventory once that has nothing to spare.
 func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) error {
 	if err := r.releaseImports(ctx); err != nil {
 		return err
 	}
-	if err := r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }); err != nil {
+	if err := cmp.Or(r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }), r.anythingToCollect(ctx)); err != nil {
 		return err
 	}
 	backedUp, err := r.backedUpElsewhere(ctx)

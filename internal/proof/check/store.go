@@ -11,6 +11,8 @@ type object struct {
 	contents *objectRows
 	// file is the one that may have committed the object.
 	file *file
+	// deleted is true if a delete was asked for. A store that crashes may bring the object back, as an orphan.
+	deleted bool
 	// importer is set if Tamp did not name the object, and released once an operator may have let it go.
 	importer *lease
 	released *stamp
@@ -58,6 +60,7 @@ func (c *Checker) addObject(at stamp, e *Object) {
 	o := c.object(e.GetPath())
 	switch e.GetAccess() {
 	case Access_ACCESS_DELETE:
+		o.deleted = true
 		c.removals = append(c.removals, removal{at, o, at.sent, false})
 	case Access_ACCESS_MISSING:
 		c.removals = append(c.removals, removal{at, o, at.received, true})
@@ -177,7 +180,7 @@ func (c *Checker) checkInventory(inv inventory) {
 			continue
 		}
 		o := c.objects[path]
-		if orphan := o == nil || o.file == nil || !o.file.maker.certain; orphan && c.overriddenFrom(l) != never {
+		if orphan := o == nil || o.file == nil || !o.file.maker.certain || o.deleted; orphan && c.overriddenFrom(l) != never {
 			continue
 		}
 		if o == nil || o.file == nil || o.file.replacedBy != nil || o.file.dropped || l.table.dropped.answered() {
