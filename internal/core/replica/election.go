@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
 
@@ -27,10 +28,10 @@ type election struct {
 	leader uint64
 	// timer counts down to a campaign. candidacies counts those since there was last a leader.
 	timer, candidacies uint64
-	// Only on a leader: the tick of its election, the first entry of its term, and how its own disk keeps up.
-	wonAt uint64
-	first position
-	pace  pace
+	// Only on a leader: the ticks that Raft has had in this term, the term's first entry, and how its own disk keeps up.
+	raftTicks uint64
+	first     position
+	pace      pace
 }
 
 // pace measures how far a member's disk is behind the group: at tick since, it still lacked the
@@ -61,7 +62,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 	switch {
 	case s.RaftState == was:
 	case s.RaftState == raft.StateLeader:
-		e.wonAt, e.first, e.pace = r.ticks, r.log.last(), pace{since: r.ticks}
+		e.raftTicks, e.first, e.pace = 0, r.log.last(), pace{since: r.ticks}
 		for _, p := range r.peers {
 			p.heardAt, p.pace, p.toldCommit, p.notice = r.ticks, e.pace, 0, nil
 		}
@@ -118,7 +119,7 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 	return heard > len(r.cfg.Members)/2
 }
 
-func (r *Replica) tickLeader() {
+func (r *Replica) tickLeader(now time.Duration) {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
 	if !r.heardMajority(timing.ResignTicks) {
 		r.startRaft()
@@ -137,13 +138,22 @@ func (r *Replica) tickLeader() {
 	if behind := r.ticks - r.election.pace.since; behind > 0 && behind%handOverTicks == 0 {
 		r.TransferLeadership(0)
 	}
+	r.tickRaft()
+	// All of a node's leaders send their heartbeats at the same ticks, so that an idle node wakes its peers half as often.
+	for now/timing.Tick%timing.HeartbeatTicks == 0 && r.leads() && !r.Beats() {
+		r.tickRaft()
+	}
+}
+
+func (r *Replica) tickRaft() {
+	r.election.raftTicks++
 	r.raft.Tick()
 	r.drain()
 }
 
 // Beats reports whether this is a leader whose last Tick made heartbeats.
 func (r *Replica) Beats() bool {
-	return r.leads() && (r.ticks-r.election.wonAt)%timing.HeartbeatTicks == 0
+	return r.leads() && r.election.raftTicks%timing.HeartbeatTicks == 0
 }
 
 // announceResignation spares the followers their timeout, if they can still hear this member.
@@ -166,7 +176,7 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 // leads, its followers need not wait out its silence. They campaign in turn, so that they do not split the vote.
 // A false alarm does no harm: the others still hear the leader, and refuse the pre-vote.
 func (r *Replica) PeerLost(member uint64) {
-	if r.raft == nil || r.election.leader != member {
+	if r.raft == nil || r.peer(member) == nil || r.election.leader != member {
 		return
 	}
 	_ = r.raft.ForgetLeader() // It never fails.

@@ -266,6 +266,69 @@ func TestAWokenLeaderAnswersNoReadByItself(t *testing.T) {
 	w.require(t, errors.Is(result, replica.ErrNoLeader), "the read did not fail")
 }
 
+func TestALeaderWhoseConnectionsBreakIsReplacedWithoutATimeout(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		var took []time.Duration
+		for seed := range uint64(100) {
+			w := running(t, seed, size)
+			old, began := w.leader(), w.now
+			old.crash()
+			// The news follows the leader's last messages, as the end of a connection does.
+			w.run(2 * w.latency)
+			for _, n := range w.nodes {
+				n.deliver(func() { n.replica.PeerLost(old.id) })
+			}
+			w.require(t, w.runUntil(time.Second, func() bool { return w.leader() != nil }), "the leader was not replaced")
+			took = append(took, w.now-began)
+		}
+		slices.Sort(took)
+		t.Logf("%d members: median %v, p90 %v, max %v", size, took[50], took[90], took[99])
+		if took[90] > 100*ms {
+			t.Errorf("%d members: a tenth of the elections took %v or more", size, took[90])
+		}
+	}
+}
+
+func TestOneBrokenConnectionCostsNoLeaderItsTerm(t *testing.T) {
+	w := running(t, 1, 3)
+	leader, term := w.leader(), w.leader().machine.term
+	for range 20 {
+		n := w.follower()
+		n.deliver(func() { n.replica.PeerLost(leader.id) })
+		w.run(w.about(100 * ms))
+	}
+	w.require(t, w.leader() == leader && leader.machine.term == term, "there was an election")
+}
+
+// The old leader gets a request for its commit index from a follower that is in a later term.
+func TestADeposedLeaderConfirmsNoReadOfALaterTerm(t *testing.T) {
+	w := running(t, 1, 3)
+	old := w.leader()
+	var answers int
+	w.watch = func(from *node, m *wire.RaftMessage) time.Duration {
+		if from == old && pb.MessageType(m.GetType()) == pb.MsgReadIndexResp {
+			answers++
+		}
+		return 0
+	}
+	w.reading = 0
+	w.run(100 * ms)
+	asker, term := w.follower(), old.machine.term
+	lives := old.replica.LivesOnTheWire()
+	for _, c := range []struct {
+		term    uint64
+		answers int
+	}{{term, 1}, {term + 1, 0}} {
+		answers = 0
+		request := &wire.RaftMessage{Type: int32(pb.MsgReadIndex), Term: c.term, Entries: []*wire.LogEntry{{Data: []byte("12345678")}}}
+		old.replica.Receive(w.now, asker.id, &wire.ReplicaMessage{From: lives[asker.id-1], To: lives[old.id-1], Body: &wire.ReplicaMessage_Raft{Raft: request}})
+		old.step()
+		if answers != c.answers {
+			t.Errorf("in term %d, a request of term %d got %d answers without a round of heartbeats", term, c.term, answers)
+		}
+	}
+}
+
 // The commit index is not synced, and Raft trusts it at once in a group of one.
 func TestASingleMemberReadsItsLastEntryAfterACrash(t *testing.T) {
 	w := running(t, 1, 1)

@@ -23,3 +23,6 @@ func (r *Replica) KeepOwnTermAndVote(disk *wire.DiskState) {
 		r.log.term, r.log.vote = last, 0
 	}
 }
+
+// LivesOnTheWire lets a test address a message to this replica.
+func (r *Replica) LivesOnTheWire() []*wire.Life { return r.lives }

@@ -157,6 +157,10 @@ func (n *node) tick() {
 	w := n.world
 	n.later(replica.TickInterval, n.tick)
 	n.replica.Tick(w.now)
+	// A network that loses messages also breaks connections between live members.
+	if w.loss > 0 && w.chance(w.loss/20) {
+		n.replica.PeerLost(n.replica.Status().Leader)
+	}
 	if w.chance(w.writing) {
 		for range w.entriesAtOnce {
 			n.propose()

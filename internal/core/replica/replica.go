@@ -123,7 +123,7 @@ func (r *Replica) Tick(now time.Duration) {
 	switch {
 	case r.raft == nil:
 	case r.leads():
-		r.tickLeader()
+		r.tickLeader(now)
 	default:
 		r.tickFollower()
 	}
