@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -66,7 +67,7 @@ func CheckWindows(r *tampv1.Retention, table *tampv1.Table) error {
 	}
 	return fmt.Errorf("retention reads windows as Unix seconds, and %d of the %d runs of table %q have windows that cannot be: they are below %d or above %d. "+
 		`Drop windows in another unit with "tamp table drop-windows"`,
-		table.GetUntimedRuns(), table.GetRuns(), table.GetSpec().GetName(), catalog.MinTimedWindow, catalog.MaxTimedWindow)
+		table.GetUntimedRuns(), table.GetRuns(), table.GetSpec().GetName(), runstore.MinTimedWindow, runstore.MaxTimedWindow)
 }
 
 // next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,7 +45,7 @@ func checkCells(cells *tampv1.Cells) error {
 	if cells == nil {
 		return nil
 	}
-	if minWindow, maxWindow := windowsOf(cells); minWindow > maxWindow {
+	if minWindow, maxWindow := runstore.WindowsOf(cells); minWindow > maxWindow {
 		return fmt.Errorf("the min window, %d, is above the max window, %d", minWindow, maxWindow)
 	}
 	return checkText("a partition", cells.GetPartition(), maxLabelBytes)

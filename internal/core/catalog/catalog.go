@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -83,7 +84,7 @@ type Catalog struct {
 	tidying        btree.Map[uint64, *Table] // Tables with marks.
 	tidyBudget     int                       // What is left of it in the entry being applied.
 	tidied         []byte                    // Scratch.
-	slabPool       slabPool
+	slabPool       runstore.Pool
 	suspects       btree.Set[uint64]
 	ranking        ranking
 	troubled       btree.Map[uint64, *Job] // Jobs that have failed.
@@ -96,7 +97,7 @@ type Catalog struct {
 	observer       Observer
 	replaying      bool        // Nobody reads the outcomes of the entry being applied.
 	runs, newRuns  []Run       // Scratch.
-	files          []file      // Scratch.
+	files          []File      // Scratch.
 	buf            []byte      // Scratch.
 	leavingRuns    leavingRuns // Scratch.
 	result         wire.Result // Scratch.
@@ -121,7 +122,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		formats:        map[string]int{},
 		leases:         newLeaseSet(),
 		blocks:         newBlockSet(),
-		slabPool:       slabPool{byHash: map[uint64]*slab{}},
+		slabPool:       runstore.NewPool(),
 		waiting:        map[uint64]*Job{},
 		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
 		dueGarbage:     newTimedSet(),

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,7 +23,7 @@ func (c *Catalog) commit(owner uint64, packed string) *wire.Outcome {
 	case result.GetFault() != "":
 		return invalid("%s", result.GetFault())
 	}
-	from := origin{c.Incarnation(), l.counter}
+	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
 	if in := (folder{result.GetRoot(), result.GetTable()}); in.table != 0 && in != l.table.folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
 	}
@@ -46,9 +47,9 @@ func dropped(d *tampv1.Drops) bool {
 	return d.GetOverwritten() != 0 || d.GetTombstones() != 0 || d.GetDigest() != 0 || d.GetColumnDigest() != 0
 }
 
-func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.Outcome {
+func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.GetRuns()
-	prefetch(j.inputs[:min(len(j.inputs), maxPageBytes)])
+	runstore.Prefetch(j.inputs)
 	in, out := c.leaving(j.inputs), sumRuns(packed)
 	switch {
 	case out.runs > 1:
@@ -64,10 +65,10 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)
 	}
-	var files []file
+	var files []File
 	if out.files > 0 {
-		flags := flagIf(j.mayDropTombstones || in.tombstones == NoTombstones, purged)
-		files = c.newFiles(new(runOf(packed)), maker{from, c.numberBuild(t, j.build)}, flags)
+		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
+		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
 	}
 	c.replaceInputs(j, in, files, from)
 	c.totals.CommittedJobs++
@@ -77,7 +78,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from origin) *wire.O
 }
 
 // replaceInputs ends a job by putting new files in the place of its inputs.
-func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []file, from origin) {
+func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin) {
 	t, output := j.Table, j.output()
 	c.endJob(j)
 	c.discard(t, in, output, from)
@@ -87,10 +88,10 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []file, from orig
 	}
 	// Only a job that an own planner submitted has several spans. Runs lie between them, so its output takes
 	// the numbers of the first alone.
-	facts := Facts{TombstoneMs: Never}
-	for run := range eachRun(j.inputs) {
+	facts := Facts{TombstoneMs: runstore.Never}
+	for run := range runstore.Each(j.inputs) {
 		of := run.Facts()
-		facts.takeRows(of)
+		facts.TakeRows(of)
 		if run.Position == output.Position {
 			facts.First = of.First
 		}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -10,17 +11,17 @@ type contents struct {
 	size
 	digest, columnDigest uint64
 	// The optional fields that some file lacks.
-	lacking        fileFlags
+	lacking        runstore.FileFlags
 	minKey, maxKey string
 	tombstones     Tombstones
 }
 
 // allHave reports whether every file has an optional field.
-func (sum *contents) allHave(field fileFlags) bool { return sum.lacking&field == 0 }
+func (sum *contents) allHave(field runstore.FileFlags) bool { return sum.lacking&field == 0 }
 
 func sumRuns(packed string) contents {
 	var sum contents
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		sum.count(run, nil)
 	}
 	return sum
@@ -29,21 +30,21 @@ func sumRuns(packed string) contents {
 // count also shows each file to visit, unless that is nil.
 func (sum *contents) count(run *Run, visit *leavingRuns) {
 	sum.runs++
-	sum.untimedRuns += run.untimed()
+	sum.untimedRuns += run.Untimed()
 	sum.bytes += run.Bytes
-	var f file
-	for _, r := run.open(); r.more(); {
-		r.next(&f)
-		if sum.files == 0 || f.minKey < sum.minKey {
-			sum.minKey = f.minKey
+	var f File
+	for _, r := run.Open(); r.More(); {
+		r.Next(&f)
+		if sum.files == 0 || f.MinKey < sum.minKey {
+			sum.minKey = f.MinKey
 		}
-		sum.maxKey = max(sum.maxKey, f.maxKey)
+		sum.maxKey = max(sum.maxKey, f.MaxKey)
 		sum.files++
-		sum.rows += f.rows
-		sum.digest += f.digest
-		sum.columnDigest += f.columnDigest
-		sum.lacking |= ^f.flags
-		sum.tombstones = max(sum.tombstones, f.tombstoneKind())
+		sum.rows += f.Rows
+		sum.digest += f.Digest
+		sum.columnDigest += f.ColumnDigest
+		sum.lacking |= ^f.Flags
+		sum.tombstones = max(sum.tombstones, f.TombstoneKind())
 		if visit != nil {
 			visit.see(&f)
 		}
@@ -66,9 +67,9 @@ func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Out
 		return invalid("an output has no digest, though every input has one")
 	case out.rows+droppedRows != in.rows:
 		return invalid("rows do not add up: %d in, %d out and %d dropped", in.rows, out.rows, droppedRows)
-	case in.allHave(hasDigest) && out.allHave(hasDigest) && out.digest+drops.GetDigest() != in.digest:
+	case in.allHave(runstore.HasDigest) && out.allHave(runstore.HasDigest) && out.digest+drops.GetDigest() != in.digest:
 		return invalid("row digests do not add up: the outputs and drops are not the inputs' rows")
-	case in.allHave(hasColumnDigest) && out.allHave(hasColumnDigest) && out.columnDigest+drops.GetColumnDigest() != in.columnDigest:
+	case in.allHave(runstore.HasColumnDigest) && out.allHave(runstore.HasColumnDigest) && out.columnDigest+drops.GetColumnDigest() != in.columnDigest:
 		return invalid("column digests do not add up: the outputs and drops are not the inputs' rows")
 	}
 	return nil
@@ -79,10 +80,10 @@ func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Out
 // digests may give those for inputs that have column digests.
 func lostDigests(in, out *contents) bool {
 	switch {
-	case in.allHave(hasColumnDigest):
-		return !out.allHave(hasColumnDigest) && !out.allHave(hasDigest)
-	case in.allHave(hasDigest):
-		return !out.allHave(hasDigest)
+	case in.allHave(runstore.HasColumnDigest):
+		return !out.allHave(runstore.HasColumnDigest) && !out.allHave(runstore.HasDigest)
+	case in.allHave(runstore.HasDigest):
+		return !out.allHave(runstore.HasDigest)
 	}
 	return false
 }

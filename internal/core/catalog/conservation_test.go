@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -65,7 +66,7 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 }
 
 func TestOverwrittenRowsNeedASurvivor(t *testing.T) {
-	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{size: size{rows: 2}, lacking: ^fileFlags(0)}
+	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{size: size{rows: 2}, lacking: ^runstore.FileFlags(0)}
 	if checkConservation(job, in, &contents{}, &tampv1.Drops{Overwritten: 2}) == nil {
 		t.Error("every row was overwritten, by none")
 	}

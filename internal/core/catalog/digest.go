@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,16 +40,6 @@ func mix(words ...uint64) uint64 {
 	return hash
 }
 
-// sumRecords adds up the hashes of some packed records.
-func sumRecords(packed string) (sum uint64) {
-	for packed != "" {
-		record := firstRecord(packed).s
-		sum += xxhash.Sum64String(record)
-		packed = packed[len(record):]
-	}
-	return sum
-}
-
 func flagBits(flags ...bool) (word uint64) {
 	for i, set := range flags {
 		if set {
@@ -63,8 +51,8 @@ func flagBits(flags ...bool) (word uint64) {
 
 func (t *tableState) digest() uint64 {
 	return mix(t.table, t.version, t.revision, t.lastPosition, flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
-		t.runs.sum, t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
-		uint64(len(t.kept)), uint64(len(t.runs.marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
+		t.runs.Digest(), t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
+		uint64(len(t.kept)), uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }
 
 func (l *lease) digest() uint64 { return mix(l.counter, uint64(l.kind), l.table.table, l.owner) }

@@ -27,7 +27,7 @@
 //   - lease.go, blocks.go and verdicts.go are the life of a token.
 //   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
 //   - job.go, merge.go and trouble.go hold runs for workers.
-//   - run.go, file.go and facts.go pack a run. runlist.go, slabs.go and marks.go store a table's runs.
+//   - Package runstore holds a table's runs. live.go works out what their records say, and marks.go drops them.
 //   - garbage.go, kept.go, due.go and sweep.go say what may be deleted.
 //   - image.go, listing.go and history.go serve readers.
 //   - snapshot.go and load.go save and load the state, and upgrade.go reads that of the first release.

@@ -15,7 +15,7 @@ const (
 type draft struct {
 	Place
 	facts       Facts
-	files       []file
+	files       []File
 	packedBytes int
 }
 
@@ -24,15 +24,15 @@ func (m *Merge) drafts() []draft {
 	drafts := make([]draft, len(runs))
 	for i := range runs {
 		facts := runs[i].Facts()
-		drafts[i] = draft{runs[i].Place, facts, runs[i].appendFiles(make([]file, 0, facts.Files)), runs[i].PackedBytes()}
+		drafts[i] = draft{runs[i].Place, facts, runs[i].AppendFiles(make([]File, 0, facts.Files)), runs[i].PackedBytes()}
 	}
 	return drafts
 }
 
 // overlapping returns the range of the files that have a key between two keys, both included.
 func (d *draft) overlapping(minKey, maxKey string) (first, end int) {
-	first = sort.Search(len(d.files), func(i int) bool { return d.files[i].maxKey >= minKey })
-	end = sort.Search(len(d.files), func(i int) bool { return d.files[i].minKey > maxKey })
+	first = sort.Search(len(d.files), func(i int) bool { return d.files[i].MaxKey >= minKey })
+	end = sort.Search(len(d.files), func(i int) bool { return d.files[i].MinKey > maxKey })
 	return first, max(first, end)
 }
 
@@ -42,9 +42,9 @@ func (d *draft) remove(minKey, maxKey string) {
 }
 
 // insert adds files that all belong between the same two of the draft's.
-func (d *draft) insert(files []file) {
+func (d *draft) insert(files []File) {
 	if len(files) > 0 {
-		at, _ := d.overlapping(files[0].minKey, files[0].minKey)
+		at, _ := d.overlapping(files[0].MinKey, files[0].MinKey)
 		d.files = slices.Insert(d.files, at, files...)
 	}
 }
@@ -63,17 +63,17 @@ func (d *draft) absorb(next *draft) bool {
 	if !fitOneRun(len(d.files)+len(next.files), d.packedBytes+next.packedBytes) {
 		return false
 	}
-	joined := make([]file, 0, len(d.files)+len(next.files))
+	joined := make([]File, 0, len(d.files)+len(next.files))
 	for a, b := d.files, next.files; len(a)+len(b) > 0; {
-		if len(a) == 0 || (len(b) > 0 && b[0].minKey < a[0].minKey) {
+		if len(a) == 0 || (len(b) > 0 && b[0].MinKey < a[0].MinKey) {
 			a, b = b, a
 		}
-		if len(joined) > 0 && joined[len(joined)-1].maxKey >= a[0].minKey {
+		if len(joined) > 0 && joined[len(joined)-1].MaxKey >= a[0].MinKey {
 			return false
 		}
 		joined, a = append(joined, a[0]), a[1:]
 	}
-	d.facts.takeRows(next.facts)
+	d.facts.TakeRows(next.facts)
 	d.files, d.packedBytes, next.files = joined, d.packedBytes+next.packedBytes, nil
 	return true
 }
@@ -86,7 +86,7 @@ func (c *Catalog) saveDrafts(m *Merge, drafts []draft) {
 		if d := &drafts[i]; len(d.files) > 0 {
 			kept = append(kept, d)
 		} else if len(kept) > 0 {
-			kept[len(kept)-1].facts.takePlace(d.facts)
+			kept[len(kept)-1].facts.TakePlace(d.facts)
 		}
 	}
 	var packed []byte

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -68,7 +69,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (c *Catalog) noteIfSpent(t *Table) {
-	left := t.garbage.files + t.unneeded.files + uint64(len(t.kept)+len(t.runs.marks)+t.pins.Len())
+	left := t.garbage.files + t.unneeded.files + uint64(len(t.kept)+len(t.runs.Marks)+t.pins.Len())
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
 		t.forgetMs = c.timeMs + int64(c.settings.GetVerdictMemoryMs())
@@ -106,7 +107,7 @@ func (c *Catalog) imageOf(id uint64) *Image {
 		return t.Image()
 	}
 	if c.forgotten(id) {
-		return &Image{tableState{folder: folder{c.settings.GetRoot(), id}, dropped: true, runs: newRunList()}}
+		return &Image{tableState{folder: folder{c.settings.GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
 	}
 	return nil
 }

@@ -146,10 +146,10 @@ func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
 	if r.output.Position == 0 {
 		return removal // No job replaced these files.
 	}
-	if run, ok := g.image.runs.atOrBefore(r.output); ok {
-		for f := range run.files() {
-			if f.origin == r.from {
-				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.name), Bytes: f.bytes})
+	if run, ok := g.image.runs.AtOrBefore(r.output); ok {
+		for f := range run.EachFile() {
+			if f.Origin == r.from {
+				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.Name), Bytes: f.Bytes})
 			}
 		}
 	}

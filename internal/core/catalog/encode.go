@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -39,16 +40,16 @@ type runEncoder struct {
 	listing bool                             // A job's inputs have no "written".
 	keep    func(minKey, maxKey string) bool // Nil keeps all.
 
-	from      origin
+	from      Origin
 	prefix    []byte // Of from's paths. An imported file has none.
 	run, file []byte
 }
 
 // appendRuns appends, as a repeated field, the packed runs that have any file.
 func (e *runEncoder) appendRuns(b []byte, field byte, packed string) []byte {
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		if e.encode(run) {
-			b = appendString(append(b, tag(field, protowire.BytesType)), e.run)
+			b = runstore.AppendString(append(b, tag(field, protowire.BytesType)), e.run)
 		}
 	}
 	return b
@@ -56,45 +57,45 @@ func (e *runEncoder) appendRuns(b []byte, field byte, packed string) []byte {
 
 // encode fills e.run, and reports whether it has any file.
 func (e *runEncoder) encode(run *Run) bool {
-	_, files := run.open()
+	_, files := run.Open()
 	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
 	empty := len(b)
-	for f := range run.files() {
-		if e.keep == nil || e.keep(f.minKey, f.maxKey) {
+	for f := range run.EachFile() {
+		if e.keep == nil || e.keep(f.MinKey, f.MaxKey) {
 			e.file = e.appendFile(e.file[:0], f)
-			if f.build != files.usual.build && e.builds != nil {
-				e.file = appendString(append(e.file, tag(11, protowire.BytesType)), buildName(f.build, e.builds))
+			if f.Build != files.Usual.Build && e.builds != nil {
+				e.file = runstore.AppendString(append(e.file, tag(11, protowire.BytesType)), buildName(f.Build, e.builds))
 			}
-			b = appendString(append(b, tag(3, protowire.BytesType)), e.file)
+			b = runstore.AppendString(append(b, tag(3, protowire.BytesType)), e.file)
 		}
 	}
-	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildName(files.usual.build, e.builds))
+	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildName(files.Usual.Build, e.builds))
 	if e.listing {
 		e.run = appendNumberField(e.run, 6, run.Facts().Written)
 	}
 	return len(b) > empty
 }
 
-func (e *runEncoder) appendFile(b []byte, f *file) []byte {
-	if f.origin != e.from {
-		e.from, e.prefix = f.origin, e.appendPrefix(e.prefix[:0], f.origin)
+func (e *runEncoder) appendFile(b []byte, f *File) []byte {
+	if f.Origin != e.from {
+		e.from, e.prefix = f.Origin, e.appendPrefix(e.prefix[:0], f.Origin)
 	}
-	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.name)))
-	b = append(append(b, e.prefix...), f.name...)
-	b = appendNumberField(appendNumberField(b, 2, f.bytes), 3, f.rows)
-	b = appendTextField(appendTextField(b, 4, f.minKey), 5, f.maxKey)
-	if f.has(hasDigest) {
-		b = binary.LittleEndian.AppendUint64(append(b, tag(6, protowire.Fixed64Type)), f.digest)
+	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.Name)))
+	b = append(append(b, e.prefix...), f.Name...)
+	b = appendNumberField(appendNumberField(b, 2, f.Bytes), 3, f.Rows)
+	b = appendTextField(appendTextField(b, 4, f.MinKey), 5, f.MaxKey)
+	if f.Has(runstore.HasDigest) {
+		b = binary.LittleEndian.AppendUint64(append(b, tag(6, protowire.Fixed64Type)), f.Digest)
 	}
-	b = appendTextField(b, 7, f.blob)
-	if f.has(hasChecksum) {
-		b = binary.LittleEndian.AppendUint32(append(b, tag(8, protowire.Fixed32Type)), f.checksum)
+	b = appendTextField(b, 7, f.Blob)
+	if f.Has(runstore.HasChecksum) {
+		b = binary.LittleEndian.AppendUint32(append(b, tag(8, protowire.Fixed32Type)), f.Checksum)
 	}
-	if f.has(hasColumnDigest) {
-		b = binary.LittleEndian.AppendUint64(append(b, tag(9, protowire.Fixed64Type)), f.columnDigest)
+	if f.Has(runstore.HasColumnDigest) {
+		b = binary.LittleEndian.AppendUint64(append(b, tag(9, protowire.Fixed64Type)), f.ColumnDigest)
 	}
-	if f.has(hasTombstones) {
-		b = binary.AppendUvarint(append(b, tag(10, protowire.VarintType)), f.tombstones)
+	if f.Has(runstore.HasTombstones) {
+		b = binary.AppendUvarint(append(b, tag(10, protowire.VarintType)), f.Tombstones)
 	}
 	return b
 }
@@ -113,5 +114,5 @@ func appendTextField(b []byte, field byte, s string) []byte {
 	if s == "" {
 		return b
 	}
-	return appendString(append(b, tag(field, protowire.BytesType)), s)
+	return runstore.AppendString(append(b, tag(field, protowire.BytesType)), s)
 }

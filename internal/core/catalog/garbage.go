@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,22 +45,22 @@ func (c *Catalog) leaving(packed string) *leavingRuns {
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
 	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds}
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		l.count(run, l)
 	}
 	return l
 }
 
-func (l *leavingRuns) see(f *file) {
-	if !inBackup(l.holds, f.origin) {
-		l.names = appendString(appendOrigin(l.names, f.origin), f.name)
+func (l *leavingRuns) see(f *File) {
+	if !inBackup(l.holds, f.Origin) {
+		l.names = runstore.AppendString(runstore.AppendOrigin(l.names, f.Origin), f.Name)
 		l.garbage++
-		l.garbageBytes += f.bytes
+		l.garbageBytes += f.Bytes
 	}
 }
 
 // discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.
-func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from origin) {
+func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from Origin) {
 	if runs.garbage < runs.files {
 		c.keepForBackups(t, runs, output, from)
 	}
@@ -80,14 +81,14 @@ func (c *Catalog) dueBeforeMs() int64 {
 }
 
 // beginGarbage returns a record without its files.
-func (c *Catalog) beginGarbage(bytes uint64, output Place, from origin) []byte {
+func (c *Catalog) beginGarbage(bytes uint64, output Place, from Origin) []byte {
 	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), bytes)
 	b = binary.AppendUvarint(b, c.lastCounter)
-	return appendOrigin(appendPlace(b, output), from)
+	return runstore.AppendOrigin(runstore.AppendPlace(b, output), from)
 }
 
 func (c *Catalog) endGarbage(t *Table, record []byte) {
-	c.buf = frame(record, 0)
+	c.buf = runstore.Frame(record, 0)
 	t.garbage.append(c.buf)
 	if t.garbage.last == t.garbage.collected+1 {
 		c.indexGarbage(t)

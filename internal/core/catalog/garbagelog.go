@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -36,20 +37,20 @@ type garbageRecord struct {
 	// The last token issued before the removal. A pin up to this one may have listed the files.
 	stamp  uint64
 	output Place
-	from   origin // Of the output.
+	from   Origin // Of the output.
 	names  string
 }
 
 func parseGarbage(body string) garbageRecord {
-	r := reader{s: body}
-	g := garbageRecord{removedMs: r.varint(), bytes: r.uvarint(), stamp: r.uvarint(), output: r.place(), from: r.origin()}
-	g.names = r.rest()
+	r := runstore.NewReader(body)
+	g := garbageRecord{removedMs: r.Varint(), bytes: r.Uvarint(), stamp: r.Uvarint(), output: r.Place(), from: r.Origin()}
+	g.names = r.Rest()
 	return g
 }
 
-func (g garbageRecord) files(yield func(origin, string) bool) {
-	for r := (reader{s: g.names}); r.more(); {
-		if !yield(r.origin(), r.string()) {
+func (g garbageRecord) files(yield func(Origin, string) bool) {
+	for r := runstore.NewReader(g.names); r.More(); {
+		if !yield(r.Origin(), r.Text()) {
 			return
 		}
 	}
@@ -66,13 +67,13 @@ func countGarbage(body string) (n uint64) {
 func (g *garbageLog) records(yield func(uint64, string) bool) {
 	number := g.collected
 	for i := 0; i <= len(g.chunks); i++ {
-		r := reader{s: g.tail}
+		r := runstore.NewReader(g.tail)
 		if i < len(g.chunks) {
-			r.s = g.chunks[i]
+			r = runstore.NewReader(g.chunks[i])
 		}
-		for r.more() {
+		for r.More() {
 			number++
-			if !yield(number, r.string()) {
+			if !yield(number, r.Text()) {
 				return
 			}
 		}
@@ -96,21 +97,21 @@ func (g *garbageLog) append(record []byte) {
 	g.builder.Write(record)
 	g.tail = g.builder.String()[g.builder.Len()-size:]
 	g.last++
-	added := reader{s: g.tail[size-len(record):]}
-	g.sum += xxhash.Sum64String(added.string())
+	added := runstore.NewReader(g.tail[size-len(record):])
+	g.sum += xxhash.Sum64String(added.Text())
 }
 
 // trim takes the records up to a number off the front, and yields them.
 func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 	cut := func(chunk string) string {
-		r := reader{s: chunk}
-		for g.collected < through && r.more() {
+		r := runstore.NewReader(chunk)
+		for g.collected < through && r.More() {
 			g.collected++
-			body := r.string()
+			body := r.Text()
 			g.sum -= xxhash.Sum64String(body)
 			yield(g.collected, body)
 		}
-		return r.rest()
+		return r.Rest()
 	}
 	kept := make([]string, 0, len(g.chunks))
 	for _, chunk := range g.chunks {

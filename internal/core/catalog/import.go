@@ -15,9 +15,9 @@ import (
 
 // No token has counter 0, so such an origin marks files whose name is their whole path.
 var (
-	imported = origin{}
+	imported = Origin{}
 	// Only in garbage: an operator has allowed these to be deleted.
-	released = origin{incarnation: 1}
+	released = Origin{Incarnation: 1}
 )
 
 // imports is a table's state that only imports give it.
@@ -216,7 +216,7 @@ func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
 		}
 	}
 	for from, path := range t.known {
-		if from.counter == 0 {
+		if from.Counter == 0 {
 			if e, _ := c.ledger.get(path); e.table != t.table {
 				return fmt.Errorf("%s is imported, but the ledger gives it to table %d", path, e.table)
 			}

@@ -3,8 +3,7 @@ package catalog
 import (
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -38,10 +37,10 @@ func (c *Catalog) closeIngests(t *Table) {
 }
 
 // commitIngest returns nil if it added the result's runs, and otherwise the answer.
-func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Outcome {
+func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	t := l.table
 	replay := req.GetProducer() != "" && req.GetSequence() <= t.Sequence(req.GetProducer())
-	for run := range eachRun(req.GetRuns()) {
+	for run := range runstore.Each(req.GetRuns()) {
 		if run.Bytes == 0 {
 			return invalid("a run has no files")
 		}
@@ -74,46 +73,41 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from origin) *wire.Ou
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.GetRuns(), from)
 	if req.GetReplace() != nil && req.GetRuns() != "" {
-		t.runs.flushCell(firstCell(req.GetRuns())) // The collector looks for this run in the tree.
+		t.runs.FlushCell(runstore.FirstCell(req.GetRuns())) // The collector looks for this run in the tree.
 	}
 	return nil
 }
 
 // addRuns makes each packed run in turn the newest of its cell.
-func (c *Catalog) addRuns(t *Table, packed string, from origin) {
-	for run := range eachRun(packed) {
+func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
+	for run := range runstore.Each(packed) {
 		c.addRun(t, run, from)
 	}
 }
 
-func (c *Catalog) addRun(t *Table, run *Run, from origin) {
+func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.raiseVersion(t)
-	s := c.slabFor(t, run.Cell)
+	s := t.runs.SlabFor(&c.slabPool, t.table, run.Cell, t.NewestWins())
+	cell, number := s.Next()
 	t.lastPosition++
 	t.lowestWindow = min(t.lowestWindow, run.Window)
-	at, before := Place{s.cell, t.lastPosition}, s.counter
+	at := Place{Cell: cell, Position: t.lastPosition}
 	facts := Facts{
-		First: s.nextNumber, Last: s.nextNumber, Written: t.version,
-		ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: from == imported,
+		First: number, Last: number, Written: t.version,
+		ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: from == imported,
 	}
-	c.files = run.appendFiles(c.files[:0])
+	c.files = run.AppendFiles(c.files[:0])
 	t.summarize(&facts, c.files)
 	// A result's files are packed just as a live run's are, when they all have its maker.
-	_, files := run.open()
-	c.buf = frame(append(appendHead(c.buf[:0], at, run.Bytes, maker{origin: from}, &facts), files.rest()...), 0)
-	s.add(c.buf, at.Position, int(t.spec.GetPolicy().GetFanIn()))
-	s.nextNumber++
-	s.counter.see(&t.tableState, s.cell, run.Bytes, &facts)
+	_, files := run.Open()
+	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), files.Rest()...), 0)
+	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts, int(t.spec.GetPolicy().GetFanIn()))
 
-	t.runs.sum += xxhash.Sum64(c.buf)
 	total := t.size
 	total.add(run, &facts)
-	total.overlaidRows += s.counter.overlaidRows - before.overlaidRows
-	c.setSize(t, total, t.pairs+s.counter.pairs-before.pairs)
+	total.overlaidRows += overlaidRows
+	c.setSize(t, total, t.pairs+pairs)
 	c.totals.IngestedBytes += run.Bytes
 	t.history.record(t, at.Span())
-	if s.packed.Len() >= maxSlabBytes {
-		s.flush()
-	}
 	c.observer.Ingested(t, at, run.Bytes, facts)
 }

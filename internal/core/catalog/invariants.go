@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
 // Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
@@ -102,9 +104,9 @@ func (c *Catalog) checkTable(t *Table) error {
 	for _, j := range jobs {
 		var live strings.Builder
 		for _, s := range j.spans {
-			for _, run := range t.runs.around(s, 0, nil) {
+			for _, run := range t.runs.Around(s, 0, nil) {
 				if j.merge == nil {
-					live.WriteString(run.record)
+					live.WriteString(run.Record)
 					held++
 				}
 			}
@@ -134,16 +136,16 @@ func (c *Catalog) checkTable(t *Table) error {
 func (t *tableState) checkRuns() error {
 	var previous Run
 	for run := range t.Runs {
-		facts, sum := run.Facts(), sumRuns(run.record)
+		facts, sum := run.Facts(), sumRuns(run.Record)
 		if facts.Rows != sum.rows || facts.Files != sum.files || (t.NewestWins() && facts.Tombstones != sum.tombstones) {
 			return fmt.Errorf("the run at %v has the facts %+v, and holds %+v", run.Place, facts, sum)
 		}
-		if previous.record != "" && previous.Cell == run.Cell && previous.Facts().Last >= facts.First {
+		if previous.Record != "" && previous.Cell == run.Cell && previous.Facts().Last >= facts.First {
 			return fmt.Errorf("the run at %v starts at number %d, which an older run has", run.Place, facts.First)
 		}
-		files := run.appendFiles(nil)
+		files := run.AppendFiles(nil)
 		for i := 1; i < len(files); i++ {
-			if files[i-1].maxKey >= files[i].minKey {
+			if files[i-1].MaxKey >= files[i].MinKey {
 				return fmt.Errorf("the run at %v has files that overlap or are out of order", run.Place)
 			}
 		}
@@ -156,9 +158,9 @@ func (t *tableState) checkRuns() error {
 func (m *Merge) check() error {
 	taken := map[string]bool{}
 	for _, j := range m.jobs {
-		for run := range eachRun(j.inputs) {
-			for f := range run.files() {
-				path := m.Table.path(f.origin, f.name)
+		for run := range runstore.Each(j.inputs) {
+			for f := range run.EachFile() {
+				path := m.Table.path(f.Origin, f.Name)
 				if taken[path] {
 					return fmt.Errorf("%s is in two of its jobs", path)
 				}
@@ -171,7 +173,7 @@ func (m *Merge) check() error {
 
 func (t *tableState) checkOrder() error {
 	previous := firstPlace
-	for run := range t.runs.stored(firstPlace) {
+	for run := range t.runs.Stored(firstPlace) {
 		if !previous.Less(run.Place) || run.Position == 0 || run.Position > t.lastPosition {
 			return fmt.Errorf("the run at %v follows that at %v, with last position %d", run.Place, previous, t.lastPosition)
 		}

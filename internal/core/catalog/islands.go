@@ -30,11 +30,11 @@ type Island struct {
 func Islands(runs []Run) (islands []Island) {
 	files := make([]FileOutline, 0, len(runs))
 	for i := range runs {
-		var f file
-		for _, r := runs[i].open(); r.more(); {
-			start := r.at
-			r.next(&f)
-			files = append(files, FileOutline{runs[i].Position, f.bytes, f.minKey, f.maxKey, r.at - start, f.tombstoneKind()})
+		var f File
+		for _, r := runs[i].Open(); r.More(); {
+			unread := len(r.Rest())
+			r.Next(&f)
+			files = append(files, FileOutline{runs[i].Position, f.Bytes, f.MinKey, f.MaxKey, unread - len(r.Rest()), f.TombstoneKind()})
 		}
 	}
 	slices.SortStableFunc(files, func(a, b FileOutline) int { return strings.Compare(a.MinKey, b.MinKey) })

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -50,9 +51,9 @@ func (j *Job) Indivisible() bool {
 // output returns the place of the run that the job's outputs become, or join.
 func (j *Job) output() Place {
 	if j.merge != nil && j.part.GetPosition() == 0 {
-		return j.merge.Span().first()
+		return j.merge.Span().FirstPlace()
 	}
-	return j.spans[0].first()
+	return j.spans[0].FirstPlace()
 }
 
 // Bytes returns the size of the job's inputs.
@@ -113,7 +114,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return NoJob()
 	}
 	var j *Job
-	switch cell := (Cell{g.GetPartition(), g.GetWindow()}); {
+	switch cell := (Cell{Partition: g.GetPartition(), Window: g.GetWindow()}); {
 	case g.GetJob() != 0:
 		j = c.waiting[g.GetJob()]
 		delete(c.waiting, g.GetJob())
@@ -138,7 +139,7 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 	if len(positions) == 0 {
 		return nil
 	}
-	runs := t.runs.around(Span{cell, positions[0], positions[len(positions)-1]}, 1, c.runs)
+	runs := t.runs.Around(Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}, 1, c.runs)
 	c.runs = runs
 	// The inputs lie in these parts of runs.
 	type part struct{ first, end int }
@@ -162,11 +163,11 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 	j := &Job{ID: id, Table: t, positions: positions, mayDropTombstones: newestWins && parts[0].first == 0}
 	c.hold(t, positions)
 	for _, p := range parts {
-		j.inputs += pack(runs[p.first:p.end])
+		j.inputs += runstore.Join(runs[p.first:p.end])
 		for i := p.first; i < p.end; i++ {
 			j.bytes += runs[i].Bytes
 		}
-		j.spans = append(j.spans, SpanOf(runs[p.first:p.end]))
+		j.spans = append(j.spans, runstore.SpanOf(runs[p.first:p.end]))
 	}
 	c.addJob(j)
 	return j
@@ -263,7 +264,7 @@ func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
 }
 
 func (c *Catalog) reportFreed(t *Table, s Span) {
-	c.runs = t.runs.around(s, 1, c.runs)
+	c.runs = t.runs.Around(s, 1, c.runs)
 	c.observer.Freed(t, s, c.runs)
 }
 

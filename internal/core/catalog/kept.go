@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -20,17 +21,17 @@ type keptRuns struct {
 	record string
 }
 
-func (k keptRuns) parse() (output Place, from origin, packed string) {
-	r := reader{s: k.record}
-	output, from = r.place(), r.origin()
-	return output, from, r.rest()
+func (k keptRuns) parse() (output Place, from Origin, packed string) {
+	r := runstore.NewReader(k.record)
+	output, from = r.Place(), r.Origin()
+	return output, from, r.Rest()
 }
 
-func (k keptRuns) files(yield func(origin, string) bool) {
+func (k keptRuns) files(yield func(Origin, string) bool) {
 	_, _, packed := k.parse()
-	for run := range eachRun(packed) {
-		for f := range run.files() {
-			if !yield(f.origin, f.name) {
+	for run := range runstore.Each(packed) {
+		for f := range run.EachFile() {
+			if !yield(f.Origin, f.Name) {
 				return
 			}
 		}
@@ -46,7 +47,7 @@ func (k keptRuns) count() (n int64) {
 
 func (k keptRuns) bytes() (bytes uint64) {
 	_, _, packed := k.parse()
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		bytes += run.Bytes
 	}
 	return bytes
@@ -57,7 +58,7 @@ func (k keptRuns) namedBy(holds []*wire.BackupHold) bool {
 	return i < len(holds) && holds[i].Number <= k.last
 }
 
-func (t *tableState) keptFiles(yield func(origin, string) bool) {
+func (t *tableState) keptFiles(yield func(Origin, string) bool) {
 	for _, k := range t.kept {
 		for from, name := range k.files {
 			if !yield(from, name) {
@@ -95,27 +96,27 @@ func committedBefore(h *wire.BackupHold, counter uint64) bool {
 }
 
 // inBackup reports whether one of the holds names a live file. The newest names all that the others do.
-func inBackup(holds []*wire.BackupHold, from origin) bool {
-	return len(holds) > 0 && committedBefore(holds[len(holds)-1], from.counter)
+func inBackup(holds []*wire.BackupHold, from Origin) bool {
+	return len(holds) > 0 && committedBefore(holds[len(holds)-1], from.Counter)
 }
 
 // keepForBackups keeps the files that a backup names, of those leaving a table.
-func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, output Place, from origin) {
+func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, output Place, from Origin) {
 	packed, holds := runs.packed, runs.holds
 	k, record := keptRuns{last: holds[len(holds)-1].Number}, c.buf[:0]
-	for run := range eachRun(packed) {
-		for f := range run.files() {
-			if !inBackup(holds, f.origin) {
+	for run := range runstore.Each(packed) {
+		for f := range run.EachFile() {
+			if !inBackup(holds, f.Origin) {
 				continue
 			}
-			oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], f.origin) })
+			oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], f.Origin) })
 			if first := holds[oldest].Number; first != k.first {
 				c.addKept(t, k, record)
-				k.first, record = first, appendOrigin(appendPlace(record[:0], output), from)
+				k.first, record = first, runstore.AppendOrigin(runstore.AppendPlace(record[:0], output), from)
 			}
 			// Each is kept as a run of its own, with only its origin, name and size.
-			slim := file{name: f.name, bytes: f.bytes, optional: optional{maker: maker{origin: f.origin}}}
-			record = appendPartial(record, Place{}, []file{slim})
+			slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
+			record = runstore.AppendPartial(record, Place{}, []File{slim})
 			c.gauges.kept++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -64,12 +65,12 @@ func (l *ledger) write(w *snapshotWriter) {
 }
 
 func (l *ledger) loadPage(from *snapshotReader) error {
-	r := reader{s: string(from.item())}
-	if len(r.s)%ledgerEntryBytes != 0 {
+	r := runstore.NewReader(string(from.item()))
+	if len(r.Rest())%ledgerEntryBytes != 0 {
 		return errors.New("a page of imported paths is cut short")
 	}
-	for r.more() {
-		l.entries.Load(r.fixed64(), ledgerEntry{r.fixed64(), r.fixed64()})
+	for r.More() {
+		l.entries.Load(r.Fixed64(), ledgerEntry{r.Fixed64(), r.Fixed64()})
 	}
 	return nil
 }

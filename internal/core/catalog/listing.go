@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -37,10 +38,10 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func
 	give := func(runs []byte) bool { return len(runs) == 0 || yield(runs) }
 	if !u.ChangesOnly {
 		pieces := 0
-		u.packedIn(cells, func(packed string) bool {
+		u.runs.PackedIn(cells, func(packed string) bool {
 			// A piece keeps its whole page in memory, so the memo's bound would not hold for slivers.
 			pieces++
-			if memo == nil || e.keep != nil || pieces < firstRemembered || pieces > lastRemembered || len(packed) < minPageBytes {
+			if memo == nil || e.keep != nil || pieces < firstRemembered || pieces > lastRemembered || len(packed) < runstore.MinPageBytes {
 				return give(encode(packed))
 			}
 			piece := Piece{u.folder, packed}
@@ -60,11 +61,11 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, memo Memo, replaced func
 		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
 			return
 		}
-		for run := range u.runs.inCell(s.first()) {
+		for run := range u.runs.InCell(s.FirstPlace()) {
 			if run.Position > s.Last {
 				break
 			}
-			if !give(encode(run.record)) {
+			if !give(encode(run.Record)) {
 				return
 			}
 		}

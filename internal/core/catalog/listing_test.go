@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -19,8 +20,8 @@ func TestAMemoIsGivenNoSliverOfAPage(t *testing.T) {
 	for partition := range 100 {
 		for window := range int64(100) {
 			table.lastPosition++
-			at := Place{Cell{string(rune('a' + partition)), window}, table.lastPosition}
-			table.runs.splice(at, at, string(appendRun(nil, at, origin{1, 1}, []*tampv1.File{{Path: "f"}}, 0)))
+			at := Place{Cell: Cell{Partition: string(rune('a' + partition)), Window: window}, Position: table.lastPosition}
+			table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{Incarnation: 1, Counter: 1}, []*tampv1.File{{Path: "f"}}, 0)))
 		}
 	}
 	c.touch(table)
@@ -30,7 +31,7 @@ func TestAMemoIsGivenNoSliverOfAPage(t *testing.T) {
 		for _, runs := range memo {
 			encoded += len(runs)
 		}
-		if kept := len(memo) * maxPageBytes; kept > 8*encoded || filter.MinWindow == nil && kept == 0 {
+		if kept := len(memo) * runstore.MaxPageBytes; kept > 8*encoded || filter.MinWindow == nil && kept == 0 {
 			t.Errorf("with the filter {%v}, %d encoded bytes keep %d of pages", filter, encoded, kept)
 		}
 	}

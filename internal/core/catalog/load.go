@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -95,8 +96,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
-		p := r.upgradePage(c, t, string(data))
-		t.runs.load(p)
+		t.runs.Load(r.upgradePage(c, t, string(data)))
 	}
 	t.lowestWindow = h.GetLowestWindow()
 	c.loadMarks(t, h.GetMarks())
@@ -118,7 +118,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		if len(c.buf)+len(body) > garbageChunkBytes && len(c.buf) > 0 {
 			g.chunks, c.buf = append(g.chunks, string(c.buf)), c.buf[:0]
 		}
-		c.buf = appendString(c.buf, body)
+		c.buf = runstore.AppendString(c.buf, body)
 	}
 	g.tail = string(c.buf)
 	for _, body := range g.records {
@@ -147,7 +147,7 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 		}
 		j = c.addPart(m, saved.GetId(), saved.GetPart(), r.drafts)
 	default:
-		j = c.reserve(t, saved.GetId(), Cell{saved.GetPartition(), saved.GetWindow()}, saved.GetPositions())
+		j = c.reserve(t, saved.GetId(), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, saved.GetPositions())
 	}
 	if j == nil {
 		return fmt.Errorf("job %d holds runs that it cannot", saved.GetId())

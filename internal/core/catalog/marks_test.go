@@ -41,7 +41,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 	marked := 0
 	for seed := range uint64(4) {
 		c, random := newBackedUp(), rand.New(rand.NewPCG(seed, 0))
-		anyCell := func() Cell { return Cell{fmt.Sprint(random.IntN(600)), random.Int64N(3)} }
+		anyCell := func() Cell { return Cell{Partition: fmt.Sprint(random.IntN(600)), Window: random.Int64N(3)} }
 		live, backedUp, all := map[string]Cell{}, map[string]bool{}, 0
 		follower := c.Follow(c.Table("t"), Cursor{})
 		for step := range uint64(24) {
@@ -118,7 +118,7 @@ func TestACutoffSearchesThePartitionsOnlyIfItPassesAWindow(t *testing.T) {
 	c := newBackedUp()
 	var cells []Cell
 	for partition := range 2000 {
-		cells = append(cells, Cell{fmt.Sprint(partition), 10}, Cell{fmt.Sprint(partition), 20 + int64(partition%2)})
+		cells = append(cells, Cell{Partition: fmt.Sprint(partition), Window: 10}, Cell{Partition: fmt.Sprint(partition), Window: 20 + int64(partition%2)})
 	}
 	req, _ := c.ingestInto(cells)
 	c.do(commitOf(req))

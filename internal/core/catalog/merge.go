@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -41,11 +42,11 @@ func (m *Merge) State() *wire.SavedMerge { return m.saved }
 // Span returns the positions that the merge holds.
 func (m *Merge) Span() Span {
 	positions := m.saved.GetPositions()
-	return Span{Cell{m.saved.GetPartition(), m.saved.GetWindow()}, positions[0], positions[len(positions)-1]}
+	return Span{Cell: Cell{Partition: m.saved.GetPartition(), Window: m.saved.GetWindow()}, First: positions[0], Last: positions[len(positions)-1]}
 }
 
 // Runs returns the merge's runs as they are now.
-func (m *Merge) Runs() []Run { return m.Table.runs.around(m.Span(), 0, nil) }
+func (m *Merge) Runs() []Run { return m.Table.runs.Around(m.Span(), 0, nil) }
 
 // BetweenRounds reports whether the merge waits for its next step.
 func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
@@ -69,8 +70,8 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []uint64, first *wir
 	if len(positions) == 0 {
 		return nil
 	}
-	s := Span{cell, positions[0], positions[len(positions)-1]}
-	runs := t.runs.around(s, 1, nil)
+	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	runs := t.runs.Around(s, 1, nil)
 	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
 	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })
 	if !slices.EqualFunc(runs, positions, func(run Run, position uint64) bool { return run.Position == position && !t.reserved.Has(position) }) {
@@ -111,7 +112,7 @@ func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
 func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
 	m, t := c.Merge(step.GetMerge()), c.tables[step.GetTable()]
 	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
-		m = c.startMerge(t, Cell{step.GetPartition(), step.GetWindow()}, step.GetPositions(), step.GetRound())
+		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions(), step.GetRound())
 	}
 	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
 		return NoJob()
@@ -158,13 +159,13 @@ func (c *Catalog) addPart(m *Merge, id uint64, part *wire.Part, drafts []draft) 
 		ID: id, Table: m.Table, merge: m, part: part, inputs: filesOfPart(part, drafts),
 		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
 	}
-	for run := range eachRun(j.inputs) {
+	for run := range runstore.Each(j.inputs) {
 		j.positions, j.bytes = append(j.positions, run.Position), j.bytes+run.Bytes
 	}
 	if len(j.positions) == 0 {
 		return nil
 	}
-	j.spans = []Span{{m.Span().Cell, j.positions[0], j.positions[len(j.positions)-1]}}
+	j.spans = []Span{{Cell: m.Span().Cell, First: j.positions[0], Last: j.positions[len(j.positions)-1]}}
 	m.jobs = append(m.jobs, j)
 	c.addJob(j)
 	return j
@@ -183,16 +184,16 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 		if first == end {
 			continue
 		}
-		if d.files[first].minKey < minKey || d.files[end-1].maxKey > maxKey {
+		if d.files[first].MinKey < minKey || d.files[end-1].MaxKey > maxKey {
 			return ""
 		}
-		packed = appendPartial(packed, d.Place, d.files[first:end])
+		packed = runstore.AppendPartial(packed, d.Place, d.files[first:end])
 	}
 	return string(packed)
 }
 
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
-func (c *Catalog) commitPart(j *Job, outputs []file) {
+func (c *Catalog) commitPart(j *Job, outputs []File) {
 	m, drafts := j.merge, j.merge.drafts()
 	at := func(position uint64) int {
 		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
@@ -200,13 +201,13 @@ func (c *Catalog) commitPart(j *Job, outputs []file) {
 	if at(j.output().Position) < 0 {
 		// Earlier parts emptied the merge's oldest run.
 		first := m.saved.GetFirstNumber()
-		drafts = slices.Insert(drafts, 0, draft{Place: j.output(), facts: Facts{First: first, Last: first, TombstoneMs: Never}})
+		drafts = slices.Insert(drafts, 0, draft{Place: j.output(), facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
 	}
 	target := &drafts[at(j.output().Position)]
-	for run := range eachRun(j.inputs) {
-		source, taken := &drafts[at(run.Position)], sumRuns(run.record)
+	for run := range runstore.Each(j.inputs) {
+		source, taken := &drafts[at(run.Position)], sumRuns(run.Record)
 		source.remove(taken.minKey, taken.maxKey)
-		target.facts.takeRows(source.facts)
+		target.facts.TakeRows(source.facts)
 	}
 	target.insert(outputs)
 	c.saveDrafts(m, drafts)

@@ -28,15 +28,15 @@ func (f folder) appendFolder(b []byte, incarnation uint32) []byte {
 	return append(strconv.AppendUint(appendIncarnationFolder(b, f.root, incarnation), f.table, 10), '/')
 }
 
-func (f folder) path(o origin, name string) string {
+func (f folder) path(o Origin, name string) string {
 	return string(append(f.appendPrefix(make([]byte, 0, 128), o), name...))
 }
 
-func (f folder) appendPrefix(b []byte, o origin) []byte {
-	if o.counter == 0 {
+func (f folder) appendPrefix(b []byte, o Origin) []byte {
+	if o.Counter == 0 {
 		return b // Tamp did not name it.
 	}
-	return append(strconv.AppendUint(f.appendFolder(b, o.incarnation), o.counter, 10), '-')
+	return append(strconv.AppendUint(f.appendFolder(b, o.Incarnation), o.Counter, 10), '-')
 }
 
 // FirstIncarnation returns the incarnation with which a shard starts in a cluster.
@@ -49,7 +49,7 @@ func FirstIncarnation(genesis *tampv1.Genesis, shard uint32) uint32 {
 
 // Prefix returns the start of every path that a lease may write.
 func Prefix(root string, table uint64, token *tampv1.Token) string {
-	return folder{root, table}.path(origin{token.GetIncarnation(), token.GetCounter()}, "")
+	return folder{root, table}.path(Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()}, "")
 }
 
 // Folder returns the start of every path of the current incarnation. Other shards may have the same one.
@@ -80,7 +80,7 @@ func ParsePath(root, path string) (ObjectName, bool) {
 	n := ObjectName{Incarnation: uint32(inc), Name: name}
 	n.Table, _ = strconv.ParseUint(table, 10, 64)
 	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
-	return n, n.Counter != 0 && validName(name) && folder{root, n.Table}.path(origin{n.Incarnation, n.Counter}, name) == path
+	return n, n.Counter != 0 && validName(name) && folder{root, n.Table}.path(Origin{Incarnation: n.Incarnation, Counter: n.Counter}, name) == path
 }
 
 // ShardOfTableID returns the shard that issued a table id.

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,7 +43,7 @@ func (t *tableState) setProducer(name string, p producer) {
 
 func summaryOf(packed string) summary {
 	sum := sumRuns(packed)
-	s := summary{known: true, rows: sum.rows, hasDigest: sum.allHave(hasDigest), hasColumnDigest: sum.allHave(hasColumnDigest)}
+	s := summary{known: true, rows: sum.rows, hasDigest: sum.allHave(runstore.HasDigest), hasColumnDigest: sum.allHave(runstore.HasColumnDigest)}
 	if s.hasDigest {
 		s.digest = sum.digest
 	}

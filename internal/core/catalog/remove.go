@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -62,13 +63,13 @@ func (s size) minus(less size) size {
 // removeFile returns nil if the file is gone, and otherwise the answer.
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	run := t.Image().runWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
-	if run.record == "" {
+	if run.Record == "" {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
-	files := Unpack(run.record, t.root, t.table)[0].GetFiles()
-	kept := run.appendFiles(nil)
+	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
+	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
-	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].origin); len(hazards) > 0 && !req.GetForce() {
+	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin); len(hazards) > 0 && !req.GetForce() {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
@@ -76,7 +77,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 		return &wire.Outcome{Table: t.Info()}
 	}
 	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
-	c.discard(t, c.leaving(string(appendPartial(nil, run.Place, kept[i:i+1]))), Place{}, origin{})
+	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Place{}, Origin{})
 	c.raiseVersion(t)
 	facts := run.Facts()
 	facts.Written = t.version
@@ -91,11 +92,11 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 
 // noteWritten has a cell's newest run say that the cell changed in this version, for want of a new run to say so.
 func (c *Catalog) noteWritten(t *Table, cell Cell) {
-	run := t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, nil)[0]
+	run := t.runs.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
 	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
 	facts := run.Facts()
 	facts.Written = t.version
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.appendFiles(nil))))
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.AppendFiles(nil))))
 }
 
 // runWith returns the live run in some cells that has a path, or the zero Run.
@@ -104,7 +105,7 @@ func (im *Image) runWith(path string, cells *tampv1.Cells) (found Run) {
 		if im.holds(run, path) {
 			found = *run
 		}
-		return found.record == ""
+		return found.Record == ""
 	})
 	return found
 }
@@ -117,15 +118,15 @@ func (im *Image) Locate(path string) *tampv1.Cells {
 }
 
 // hazardsOfRemoving names what a file's removal may cost beyond its own rows.
-func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from origin) (hazards []string) {
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin) (hazards []string) {
 	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
 		for older := range t.RunsIn(run.Cell) {
 			if older.Place == run.Place {
 				break
 			}
-			for file := range older.files() {
-				if overlaps(file.minKey, file.maxKey) {
+			for file := range older.EachFile() {
+				if overlaps(file.MinKey, file.MaxKey) {
 					hidden++
 				}
 			}
@@ -142,8 +143,8 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from origin) (h
 }
 
 // inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
-func (t *tableState) inputsOf(token origin) (paths []string) {
-	add := func(output Place, from origin, files iter.Seq2[origin, string]) {
+func (t *tableState) inputsOf(token Origin) (paths []string) {
+	add := func(output Place, from Origin, files iter.Seq2[Origin, string]) {
 		if output.Position != 0 && from == token {
 			for from, name := range files {
 				paths = append(paths, t.path(from, name))
@@ -163,7 +164,7 @@ func (t *tableState) inputsOf(token origin) (paths []string) {
 
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
 // those which drops nothing, so a writer can mend a table this way but not take rows from it.
-func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wire.Outcome {
+func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	t, out := l.table, sumRuns(req.GetRuns())
 	if out.runs != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
 		return invalid("a replacement is one run, with no producer and no drops")
@@ -175,10 +176,10 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 	j := t.jobList[i]
 	in := c.leaving(j.inputs)
 	// Where one file of a run is quarantined, the whole run may be given too.
-	whole := t.runs.around(j.spans[0], 0, nil)[0]
+	whole := t.runs.Around(j.spans[0], 0, nil)[0]
 	replacesWhole := j.merge != nil && out.rows != in.rows && out.rows == whole.Facts().Rows
 	if replacesWhole {
-		in = c.leaving(whole.record)
+		in = c.leaving(whole.Record)
 	}
 	if fault := checkConservation(j, &in.contents, &out, nil); fault != nil {
 		return c.refuseForGood(l, req, fault)
@@ -188,9 +189,9 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from origin) *wi
 	}
 	c.closeAttempt(j)
 	if replacesWhole {
-		j.inputs = whole.record
+		j.inputs = whole.Record
 	}
-	files := c.newFiles(new(runOf(req.GetRuns())), maker{origin: from}, flagIf(in.tombstones == NoTombstones, purged))
+	files := c.newFiles(new(runstore.First(req.GetRuns())), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
 	c.replaceInputs(j, in, files, from)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -36,13 +37,15 @@ func checkReplacement(req *tampv1.CommitRequest) error {
 	}
 	for i, read := range r.GetRead() {
 		if cell := cellRead(read); !cell.In(r.GetCells()) || (i > 0 && cellRead(r.GetRead()[i-1]).Compare(cell) >= 0) {
-			return fmt.Errorf("%s is outside the cells to replace, or out of order: give each cell of the listing once, in its order", cell.describe())
+			return fmt.Errorf("%s is outside the cells to replace, or out of order: give each cell of the listing once, in its order", cell.Describe())
 		}
 	}
 	return cmp.Or(checkCells(r.GetCells()), atMost("the number of cells to replace", len(r.GetRead()), maxReplacedCells))
 }
 
-func cellRead(read *tampv1.CellVersion) Cell { return Cell{read.GetPartition(), read.GetWindow()} }
+func cellRead(read *tampv1.CellVersion) Cell {
+	return Cell{Partition: read.GetPartition(), Window: read.GetWindow()}
+}
 
 func conflict(format string, args ...any) *wire.Outcome {
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_CONFLICT, 0, fmt.Sprintf(format, args...))
@@ -61,7 +64,7 @@ func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
 		cell := cellRead(read)
 		switch {
 		case i == len(now) || now[i].Compare(cell) > 0:
-			return conflict("%s was emptied after it was read: read the cells again", cell.describe())
+			return conflict("%s was emptied after it was read: read the cells again", cell.Describe())
 		case now[i].Cell != cell || now[i].written != read.GetWritten():
 			return now[i].conflict()
 		}
@@ -78,7 +81,7 @@ type cellVersion struct {
 }
 
 func (v cellVersion) conflict() *wire.Outcome {
-	return conflict("%s was written to at version %d, after it was read: read the cells again", v.describe(), v.written)
+	return conflict("%s was written to at version %d, after it was read: read the cells again", v.Describe(), v.written)
 }
 
 // cellVersions reports false if that would take too long.
@@ -95,25 +98,21 @@ func (t *Table) cellVersions(cells *tampv1.Cells) (versions []cellVersion, ok bo
 		runs++
 		return runs <= maxReplacedRuns
 	}
-	end := stretchEnd{next: firstPlaceIn(cells), more: true}
-	for seeks := 0; end.more && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
-		end = t.runs.stretch(cells, math.MaxUint64, end.next, visit)
+	end := runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}
+	for seeks := 0; end.More && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
+		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, visit)
 	}
-	return versions, !end.more
+	return versions, !end.More
 }
 
 // dropReplaced precedes the adding of a result's runs.
-func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from origin) {
+func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
 	if len(req.GetReplace().GetRead()) == 0 {
 		return
 	}
-	m := mark{cells: req.GetReplace().GetCells()}
+	m := runstore.Mark{Cells: req.GetReplace().GetCells()}
 	if packed := req.GetRuns(); packed != "" {
-		m.output, m.from = Place{firstCell(packed).Detached(), t.lastPosition + 1}, from
+		m.Output, m.From = Place{Cell: runstore.FirstCell(packed).Detached(), Position: t.lastPosition + 1}, from
 	}
 	c.dropMarked(t, m)
-}
-
-func (a Cell) describe() string {
-	return fmt.Sprintf("the cell of partition %q and window %d", a.Partition, a.Window)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -36,7 +37,7 @@ func ResultOf(req *tampv1.CommitRequest) string {
 // appendRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
 func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
 	for _, run := range runs {
-		b = appendRun(b, Place{Cell: cellOf(run)}, origin{}, run.GetFiles(), prefixLen)
+		b = runstore.AppendRun(b, Place{Cell: cellOf(run)}, Origin{}, run.GetFiles(), prefixLen)
 	}
 	return b
 }
@@ -44,7 +45,9 @@ func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
 // packImported packs runs whose files' names are their whole paths.
 func packImported(runs ...*tampv1.Run) string { return string(appendRuns(nil, runs, 0)) }
 
-func cellOf(run *tampv1.Run) Cell { return Cell{run.GetPartition(), run.GetWindow()} }
+func cellOf(run *tampv1.Run) Cell {
+	return Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
+}
 
 // checkOutputs checks what attempts and ingests have in common, and returns the prefix of their paths.
 // It sets the result's root and table.
@@ -93,7 +96,7 @@ func prefixOf(path string, token *tampv1.Token) (folder, string) {
 	// A number that does not parse does not format back to the same path.
 	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
 	in := folder{path[:rootEnd], table}
-	prefix := in.appendPrefix(make([]byte, 0, 128), origin{token.GetIncarnation(), token.GetCounter()})
+	prefix := in.appendPrefix(make([]byte, 0, 128), Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()})
 	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
 		return folder{}, ""
 	}

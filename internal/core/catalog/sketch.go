@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -39,52 +40,18 @@ func (t *Table) JobImage() *JobImage {
 	return &JobImage{t.Image(), holds}
 }
 
-type cellSize struct {
-	Cell
-	depth, bytes uint64
-}
-
-// eachCell compares packed cells, since decoding every run takes about twice as long.
-func (im *Image) eachCell(visit func(cellSize)) {
-	var (
-		cell cellSize
-		key  []byte
-	)
-	im.packedIn(&tampv1.Cells{}, func(packed string) bool {
-		prefetch(packed[:min(len(packed), maxPageBytes)])
-		for rest := packed; rest != ""; {
-			r := firstRecord(rest)
-			rest = rest[len(r.s):]
-			if cell.depth == 0 || !r.skip(key) {
-				if cell.depth > 0 {
-					visit(cell)
-				}
-				cell = cellSize{Cell: Cell{r.string(), r.varint()}}
-				key = appendCell(key[:0], cell.Cell)
-			}
-			r.uvarint() // The position.
-			cell.depth++
-			cell.bytes += r.uvarint()
-		}
-		return true
-	})
-	if cell.depth > 0 {
-		visit(cell)
-	}
-}
-
 // Sketch details the cells from firstCell on, or the deepest if that is nil. It reads every run, so
 // it must not be called on the shard's loop.
 func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
 	s := &tampv1.Sketch{CellsPerBand: 1}
-	var chosen []cellSize
-	im.image.eachCell(func(cell cellSize) {
+	var chosen []runstore.CellSize
+	im.image.runs.EachCell(func(cell runstore.CellSize) {
 		if firstCell == nil {
 			chosen = keepDeepest(chosen, cell)
 		} else if s.CellCount >= *firstCell && len(chosen) < sketchCells {
 			chosen = append(chosen, cell)
 		}
-		countCell(s, cell.depth)
+		countCell(s, cell.Depth)
 	})
 	shown := map[uint64]*tampv1.RunSketch{}
 	for _, cell := range chosen {
@@ -101,14 +68,14 @@ func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
 }
 
 // keepDeepest keeps the earlier of two equally deep cells.
-func keepDeepest(deepest []cellSize, cell cellSize) []cellSize {
+func keepDeepest(deepest []runstore.CellSize, cell runstore.CellSize) []runstore.CellSize {
 	if len(deepest) == sketchCells {
-		if deepest[sketchCells-1].depth >= cell.depth {
+		if deepest[sketchCells-1].Depth >= cell.Depth {
 			return deepest
 		}
 		deepest = deepest[:sketchCells-1]
 	}
-	at := sort.Search(len(deepest), func(i int) bool { return deepest[i].depth < cell.depth })
+	at := sort.Search(len(deepest), func(i int) bool { return deepest[i].Depth < cell.Depth })
 	return slices.Insert(deepest, at, cell)
 }
 
@@ -129,8 +96,8 @@ func countCell(s *tampv1.Sketch, depth uint64) {
 }
 
 // sketchCell also enters each run that it shows under its position.
-func (im *Image) sketchCell(cell cellSize, shown map[uint64]*tampv1.RunSketch) *tampv1.CellSketch {
-	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.depth, Bytes: cell.bytes}
+func (im *Image) sketchCell(cell runstore.CellSize, shown map[uint64]*tampv1.RunSketch) *tampv1.CellSketch {
+	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.Depth, Bytes: cell.Bytes}
 	for run := range im.RunsIn(cell.Cell) {
 		if len(out.Runs) == sketchRuns {
 			break

@@ -33,8 +33,8 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 			s.Last = s.First + random.Uint64N(20)
 			margin := []int{0, 1, 1, 5, 40}[random.IntN(5)]
 			runs := lazy.Table("t").Around(s, margin, nil)
-			if want := eager.Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.record == b.record }) {
-				t.Fatalf("seed %d, step %d: around %v by %d are %v, not %v", seed, step, s, margin, placesOf(runs), placesOf(want))
+			if want := eager.Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.Record == b.Record }) {
+				t.Fatalf("seed %d, step %d: around %v by %d are %d runs, unlike the %d in the tree", seed, step, s, margin, len(runs), len(want))
 			}
 			switch filter := (&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}); random.IntN(16) {
 			case 0:
@@ -57,8 +57,8 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 				both(commitOf(req))
 			}
 		}
-		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) || len(lazy.slabPool.byHash) != 0 {
-			t.Fatalf("seed %d: the replicas differ, or %d slabs are left", seed, len(lazy.slabPool.byHash))
+		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) || lazy.slabPool.Len() != 0 {
+			t.Fatalf("seed %d: the replicas differ, or %d slabs are left", seed, lazy.slabPool.Len())
 		}
 	}
 }

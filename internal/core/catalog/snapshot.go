@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -158,7 +159,7 @@ func (w *snapshotWriter) table(im *Image) {
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 		Kept:      uint64(len(im.kept)),
 		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
-		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.marks),
+		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
 	}
 	im.producers.Scan(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))
@@ -177,24 +178,11 @@ func (w *snapshotWriter) table(im *Image) {
 	}
 }
 
-// runs writes full pages, so that the bytes do not depend on how this replica's happen to lie.
-func (w *snapshotWriter) runs(l *runList) {
-	flush := func() {
-		if len(w.page) > 0 {
-			w.length(len(w.page))
-			w.count(w.out.Write(w.page))
-			w.page = w.page[:0]
-		}
-	}
-	l.pages.Scan(func(p page) bool {
-		for rest := p.data; rest != ""; {
-			record := firstRecord(rest).s
-			if len(w.page)+len(record) > maxPageBytes {
-				flush()
-			}
-			w.page, rest = append(w.page, record...), rest[len(record):]
-		}
+func (w *snapshotWriter) runs(l *runstore.List) {
+	l.FullPages(w.page[:0], func(page []byte) bool {
+		w.page = page
+		w.length(len(page))
+		w.count(w.out.Write(page))
 		return w.err == nil
 	})
-	flush()
 }

@@ -53,12 +53,12 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	)
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
-		at, path := Place{cellOf(input), input.GetPosition()}.Span(), input.GetFiles()[0].GetPath()
-		c.runs = t.runs.around(at, 0, c.runs)
+		at, path := Place{Cell: cellOf(input), Position: input.GetPosition()}.Span(), input.GetFiles()[0].GetPath()
+		c.runs = t.runs.Around(at, 0, c.runs)
 		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
 			return Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
 		}
-		positions, size = append(positions, at.First), size+len(c.runs[0].record)
+		positions, size = append(positions, at.First), size+len(c.runs[0].Record)
 		if holder == nil && t.reserved.Has(at.First) {
 			i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.merge == nil && slices.Contains(j.positions, at.First) })
 			if i < 0 {
@@ -90,8 +90,8 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 
 // holds reports whether one of a run's files has a path.
 func (f folder) holds(run *Run, path string) bool {
-	for file := range run.files() {
-		if strings.HasSuffix(path, file.name) && f.path(file.origin, file.name) == path {
+	for file := range run.EachFile() {
+		if strings.HasSuffix(path, file.Name) && f.path(file.Origin, file.Name) == path {
 			return true
 		}
 	}

@@ -52,7 +52,7 @@ func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
 func (s *Sweep) Orphans(paths []string) []string {
 	type key struct {
 		table uint64
-		from  origin
+		from  Origin
 		name  string
 	}
 	candidates := map[key]bool{}
@@ -60,7 +60,7 @@ func (s *Sweep) Orphans(paths []string) []string {
 	tables := map[uint64]*Image{}
 	for i, path := range paths {
 		if n, closed := s.parse(path); closed {
-			keys[i] = key{n.Table, origin{n.Incarnation, n.Counter}, n.Name}
+			keys[i] = key{n.Table, Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name}
 			candidates[keys[i]] = true
 			tables[n.Table] = s.images[n.Table]
 		}
@@ -80,10 +80,10 @@ func (s *Sweep) Orphans(paths []string) []string {
 }
 
 // known yields every file that is live, marked, kept for a backup or waiting as garbage.
-func (t *tableState) known(yield func(origin, string) bool) {
-	for run := range t.runs.stored(firstPlace) {
-		for f := range run.files() {
-			if !yield(f.origin, f.name) {
+func (t *tableState) known(yield func(Origin, string) bool) {
+	for run := range t.runs.Stored(firstPlace) {
+		for f := range run.EachFile() {
+			if !yield(f.Origin, f.Name) {
 				return
 			}
 		}
@@ -134,7 +134,7 @@ func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
 		}
 		known := map[string]bool{}
 		for from, name := range image.known {
-			if doubtful[ObjectName{from.incarnation, table, from.counter, name}] {
+			if doubtful[ObjectName{from.Incarnation, table, from.Counter, name}] {
 				known[image.path(from, name)] = true
 			}
 		}

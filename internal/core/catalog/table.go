@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,7 +50,7 @@ type tableState struct {
 	// When a dropped table is forgotten, or 0 while anything is left of it.
 	forgetMs int64
 
-	runs        runList
+	runs        runstore.List
 	producers   *btree.Map[string, producer]
 	producerSum uint64 // See digest.go.
 	garbage     garbageLog
@@ -71,7 +72,7 @@ func (s *size) add(run *Run, facts *Facts) {
 	s.files += facts.Files
 	s.bytes += run.Bytes
 	s.rows += facts.Rows
-	s.untimedRuns += run.untimed()
+	s.untimedRuns += run.Untimed()
 }
 
 var firstPlace = Place{Cell: Cell{Window: math.MinInt64}}
@@ -107,7 +108,7 @@ func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*qua
 
 // Runs yields every live run, in a listing's order. The Run is reused.
 func (t *tableState) Runs(yield func(*Run) bool) {
-	for run := range t.runs.stored(firstPlace) {
+	for run := range t.runs.Stored(firstPlace) {
 		if t.Live(run) && !yield(run) {
 			return
 		}
@@ -116,25 +117,25 @@ func (t *tableState) Runs(yield func(*Run) bool) {
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 func (t *Table) Around(s Span, margin int, buf []Run) []Run {
-	return t.runs.around(s, margin, buf)
+	return t.runs.Around(s, margin, buf)
 }
 
 // StoredFrom yields the runs at or after a place, in a listing's order. So that a caller can bound its work,
 // it also yields the dropped runs that are not tidied yet. The Run is reused.
-func (t *tableState) StoredFrom(at Place) func(yield func(*Run) bool) { return t.runs.stored(at) }
+func (t *tableState) StoredFrom(at Place) func(yield func(*Run) bool) { return t.runs.Stored(at) }
 
 // Live reports whether a run from StoredFrom has not been dropped.
-func (t *tableState) Live(run *Run) bool { return run.Position > t.runs.markedThrough(run.Cell) }
+func (t *tableState) Live(run *Run) bool { return run.Position > t.runs.MarkedThrough(run.Cell) }
 
 // RunsIn yields the live runs of a cell, oldest first. The Run is reused.
 func (t *tableState) RunsIn(cell Cell) func(yield func(*Run) bool) {
-	return t.runs.inCell(Place{Cell: cell})
+	return t.runs.InCell(Place{Cell: cell})
 }
 
 // Newest returns the facts of a cell's newest run, if it has any.
 func (t *Table) Newest(cell Cell) (Facts, bool) {
 	var buf [32]Run
-	runs := t.runs.around(Place{cell, math.MaxUint64}.Span(), 1, buf[:0])
+	runs := t.runs.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, buf[:0])
 	if len(runs) == 0 {
 		return Facts{}, false
 	}
@@ -176,37 +177,38 @@ func (t *tableState) Info() *tampv1.Table {
 
 // measure counts from scratch what the table keeps running totals of.
 func (t *tableState) measure() (s size, pairs int64) {
-	var counter pairCounter
+	var counter runstore.PairCounter
 	over := -1
-	for run := range t.runs.stored(firstPlace) {
+	for run := range t.runs.Stored(firstPlace) {
 		// A run that came after a mark is in no pair with one under it.
-		if m := t.runs.markOver(run.Place); m != over {
-			over, counter.weight = m, Weight{}
+		if m := t.runs.MarkOver(run.Place); m != over {
+			over = m
+			counter.Interrupt()
 		}
 		facts := run.Facts()
 		s.add(run, &facts)
-		counter.see(t, run.Cell, run.Bytes, &facts)
+		counter.See(t.NewestWins(), run.Cell, run.Bytes, &facts)
 	}
-	s.overlaidRows = counter.overlaidRows
-	return s, counter.pairs
+	s.overlaidRows = counter.OverlaidRows
+	return s, counter.Pairs
 }
 
 // measureRuns is measure for some adjacent runs.
 func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
-	var counter pairCounter
+	var counter runstore.PairCounter
 	for i := range runs {
 		facts := runs[i].Facts()
 		s.add(&runs[i], &facts)
-		counter.see(t, runs[i].Cell, runs[i].Bytes, &facts)
+		counter.See(t.NewestWins(), runs[i].Cell, runs[i].Bytes, &facts)
 	}
-	s.overlaidRows = counter.overlaidRows
-	return s, counter.pairs
+	s.overlaidRows = counter.OverlaidRows
+	return s, counter.Pairs
 }
 
 func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
 		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
-		runs: newRunList(), producers: newProducers(),
+		runs: runstore.NewList(), producers: newProducers(),
 	}}
 	c.tables[id] = t
 	c.tablesInOrder.Set(id, t)
@@ -247,7 +249,7 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 // replaceRuns is how live runs change, except in a drop: those in s go, and packed ones come. It returns the
 // new runs with up to one neighbour on each side, which last until it is next called.
 func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
-	c.runs = t.runs.around(s, 1, c.runs)
+	c.runs = t.runs.Around(s, 1, c.runs)
 	old := c.runs
 	c.raiseVersion(t)
 	t.history.record(t, s)
@@ -263,14 +265,14 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
 	runs = append(runs, old[:first]...)
 	for rest := added; rest != ""; {
 		runs = append(runs, Run{})
-		rest = runs[len(runs)-1].cut(rest)
+		rest = runs[len(runs)-1].Cut(rest)
 	}
 	runs = append(runs, old[end:]...)
 	sizeBefore, pairsBefore := t.measureRuns(old)
 	sizeAfter, pairsAfter := t.measureRuns(runs)
 	// The difference may wrap around, and the sum is right all the same.
 	c.setSize(t, t.size.minus(sizeBefore.minus(sizeAfter)), t.pairs-pairsBefore+pairsAfter)
-	t.runs.splice(s.first(), s.last(), added)
+	t.runs.Splice(s.FirstPlace(), s.LastPlace(), added)
 	c.newRuns = runs
 	return runs
 }

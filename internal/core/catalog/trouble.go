@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -45,7 +46,7 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) uint64 {
-	for run := range eachRun(j.inputs) {
+	for run := range runstore.Each(j.inputs) {
 		if j.Table.holds(run, path) {
 			return run.Position
 		}
@@ -119,10 +120,10 @@ func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 // Without a path, the bad file is the run's first in the job.
 func (c *Catalog) isolateFile(j *Job, position uint64, path string) []*Job {
 	t, part := j.Table, (*wire.Part)(nil)
-	for run := range eachRun(j.inputs) {
-		for f := range run.files() {
-			if run.Position == position && (part == nil || t.path(f.origin, f.name) == path) {
-				part = &wire.Part{Position: position, MinKey: []byte(f.minKey), MaxKey: []byte(f.maxKey)}
+	for run := range runstore.Each(j.inputs) {
+		for f := range run.EachFile() {
+			if run.Position == position && (part == nil || t.path(f.Origin, f.Name) == path) {
+				part = &wire.Part{Position: position, MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey)}
 			}
 		}
 	}
@@ -133,7 +134,7 @@ func (c *Catalog) isolateFile(j *Job, position uint64, path string) []*Job {
 }
 
 func runsOf(packed string) (runs []Run) {
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		runs = append(runs, *run)
 	}
 	return runs

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -57,8 +58,8 @@ func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
 		t := c.tables[id]
 		c.ledger.set(undoMark(id), ledgerEntry{table: id})
 		c.touch(t)
-		t.runs.flushAll()
-		t.runs = newRunList() // So that the drop finds no file to make garbage of.
+		t.runs.FlushAll()
+		t.runs = runstore.NewList() // So that the drop finds no file to make garbage of.
 		c.setSize(t, size{}, 0)
 		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,12 +22,12 @@ func (c *Catalog) keepUnneeded(t *Table, body string) {
 	c.buf = append(c.buf[:0], body[:len(body)-len(record.names)]...)
 	for from, path := range record.files {
 		if from == imported {
-			c.buf = appendString(appendOrigin(c.buf, from), path)
+			c.buf = runstore.AppendString(runstore.AppendOrigin(c.buf, from), path)
 			t.unneeded.files++
 		}
 	}
 	if t.unneeded.files > before {
-		c.buf = frame(c.buf, 0)
+		c.buf = runstore.Frame(c.buf, 0)
 		t.unneeded.append(c.buf)
 		c.withUnneeded.Set(t.table, t)
 	}
@@ -53,7 +54,7 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		record := parseGarbage(body)
 		b := c.beginGarbage(0, record.output, record.from) // Their sizes are not kept.
 		for _, path := range record.files {
-			b = appendString(appendOrigin(b, released), path)
+			b = runstore.AppendString(runstore.AppendOrigin(b, released), path)
 			t.unneeded.files--
 			t.garbage.files++
 			c.gauges.garbage++

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -16,27 +17,27 @@ const levelZeroVersion = 1
 
 // upgradePage returns a table's next page of runs in today's form. Level 0 kept no facts. Its runs are numbered as if
 // each had been ingested just now, so they keep their order, and rest for the quiet time before anything is forced.
-func (r *snapshotReader) upgradePage(c *Catalog, t *Table, packed string) page {
+func (r *snapshotReader) upgradePage(c *Catalog, t *Table, packed string) string {
 	if !r.levelZero {
-		return newPage(packed, len(packed))
+		return packed
 	}
-	facts := Facts{ArrivedMs: c.ageMs, TombstoneMs: Never, Inherited: true}
-	cell := firstCell(packed)
+	facts := Facts{ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: true}
+	cell := runstore.FirstCell(packed)
 	if newest, ok := t.Newest(cell); ok {
 		facts.First = newest.Last + 1
 	}
 	c.buf = c.buf[:0]
-	for run := range eachRun(packed) {
+	for run := range runstore.Each(packed) {
 		if run.Cell != cell {
 			cell, facts.First = run.Cell, 0
 		}
 		facts.Last = facts.First
-		c.files = run.appendFiles(c.files[:0])
+		c.files = run.AppendFiles(c.files[:0])
 		c.buf = t.appendLive(c.buf, run.Place, facts, c.files)
 		facts.First++
 	}
 	// Facts make a page a little too long. It is split at its next change, which spares a sliver now.
-	return newPage(string(c.buf), len(c.buf))
+	return string(c.buf)
 }
 
 func (r *snapshotReader) upgradeHeader(h *wire.CatalogHeader) {

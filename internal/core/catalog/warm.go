@@ -3,6 +3,7 @@ package catalog
 import (
 	"runtime"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type warmer struct {
 // note adds a command to the batch, if it is a result that has runs.
 func (w *warmer) note(result string) {
 	if table, runs := wire.PeekResult(result); table != 0 && runs != "" {
-		w.ids[w.n], w.hashes[w.n] = table, hashCell(table, firstCell(runs))
+		w.ids[w.n], w.hashes[w.n] = table, runstore.HashCell(table, runstore.FirstCell(runs))
 		w.n++
 	}
 }
@@ -30,34 +31,22 @@ func (w *warmer) note(result string) {
 func (c *Catalog) warm(w *warmer) {
 	var (
 		tables [warmBatch]*Table
-		slabs  [warmBatch]*slab
 		sum    uint64
 	)
-	for i, hash := range w.hashes[:w.n] {
-		slabs[i] = c.slabPool.byHash[hash]
-	}
 	for i, id := range w.ids[:w.n] {
 		tables[i] = c.tables[id]
 	}
 	for _, t := range tables[:w.n] {
 		if t != nil {
-			sum += t.version + t.size.runs + t.changedIn + t.runs.sum + uint64(len(t.runs.slabs.all)) + t.optionsRevision + uint64(t.spec.MergeRule)
+			sum += t.version + t.size.runs + t.changedIn + t.runs.Digest() + t.optionsRevision + uint64(t.spec.MergeRule)
 		}
 	}
-	for _, s := range slabs[:w.n] {
-		if s != nil {
-			sum += s.nextNumber + uint64(s.cell.Window) + uint64(s.counter.pairs)
-		}
-	}
-	for i := range w.n {
-		if t := tables[i]; t != nil {
+	for _, t := range tables[:w.n] {
+		if t != nil {
 			sum += t.spec.Policy.FullRunBytes
-		}
-		if s := slabs[i]; s != nil && s.packed.Len() > 0 {
-			packed := s.packed.String()
-			sum += uint64(packed[len(packed)-1])
 		}
 	}
 	runtime.KeepAlive(sum)
+	c.slabPool.Warm(w.hashes[:w.n])
 	w.n = 0
 }

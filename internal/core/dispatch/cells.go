@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
 // A purge that is due, and waits for a job to end, is also tried again after this.
@@ -112,7 +113,7 @@ func newTableTimers() indexedHeap[*table] {
 func planned(t *catalog.Table) bool { return t.Merging() && !t.Spec().GetPolicy().GetOwnPlanner() }
 
 func (t *table) addCell(key catalog.Cell) *cell {
-	c := &cell{Cell: key.Detached(), tombstoneMs: catalog.Never}
+	c := &cell{Cell: key.Detached(), tombstoneMs: runstore.Never}
 	t.known[c.Cell] = c
 	return c
 }
@@ -144,7 +145,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	}
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
-	if !c.quietUntried || (tombstones && c.tombstoneMs == catalog.Never) {
+	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) {
 		if c.quietUntried = true; tombstones {
 			c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
 		}
@@ -322,8 +323,8 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 // setTimer has a cell wake when time alone may next give it a merge. If that is never, a cell that is not ready is forgotten.
 func (d *Dispatcher) setTimer(t *table, c *cell) {
 	policy := t.Spec().GetPolicy()
-	c.wakesMs = catalog.Never
-	if c.tombstoneMs != catalog.Never {
+	c.wakesMs = runstore.Never
+	if c.tombstoneMs != runstore.Never {
 		c.wakesMs = purgeDueMs(policy, c.tombstoneMs)
 		if now := d.ageMs(); c.wakesMs <= now {
 			c.wakesMs = now + min(retryPurgeMs, max(1, purgePeriodMs(policy)/100))
@@ -332,7 +333,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 	if c.quietUntried {
 		c.wakesMs = min(c.wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
 	}
-	if c.wakesMs != catalog.Never {
+	if c.wakesMs != runstore.Never {
 		wasFirst := c.timerSlot == 1
 		t.timers.set(c)
 		if wasFirst || c.timerSlot == 1 {

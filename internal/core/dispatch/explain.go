@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -112,7 +113,7 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 				quiet, quietRuns = c, len(runs)
 			}
 		}
-		if c.tombstoneMs != catalog.Never && (purge == nil || c.tombstoneMs < purge.tombstoneMs) && p.hasTombstones() {
+		if c.tombstoneMs != runstore.Never && (purge == nil || c.tombstoneMs < purge.tombstoneMs) && p.hasTombstones() {
 			purge = c
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -393,11 +394,11 @@ func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []see
 // It also brings the cell's time of its oldest tombstone up to date.
 func (p *picker) purge() (runs []seenRun, purge bool) {
 	c, t := p.cell, p.table
-	if c.tombstoneMs == catalog.Never || (purgeDueMs(p.policy(), c.tombstoneMs) > p.ageMs() && !t.Forced(catalog.Place{Cell: c.Cell})) {
+	if c.tombstoneMs == runstore.Never || (purgeDueMs(p.policy(), c.tombstoneMs) > p.ageMs() && !t.Forced(catalog.Place{Cell: c.Cell})) {
 		return nil, false
 	}
 	free, rest := p.oldestFree()
-	oldest := int64(catalog.Never)
+	oldest := int64(runstore.Never)
 	for i := range free {
 		if r := &free[i]; r.Tombstones.NeedPurge(i == 0) {
 			oldest = min(oldest, r.TombstoneMs)

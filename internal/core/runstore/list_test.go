@@ -1,4 +1,4 @@
-package catalog
+package runstore
 
 import (
 	"bytes"
@@ -14,14 +14,14 @@ import (
 func TestRunListAgreesWithASlice(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 1))
-		list, last := newRunList(), uint64(0)
+		list, last := NewList(), uint64(0)
 		var want []Place
 		pack := func(b []byte, at Place) []byte {
 			blob := bytes.Repeat([]byte{'x'}, []int{0, 0, 0, 0, 0, 0, 200, 3000}[r.IntN(8)])
-			return appendRun(b, at, origin{1, 1}, []*tampv1.File{{Path: "f", Blob: blob}}, 0)
+			return AppendRun(b, at, Origin{1, 1}, []*tampv1.File{{Path: "f", Blob: blob}}, 0)
 		}
 		for step := range 300 {
-			before, old := slices.Clone(want), runList{pages: list.pages.Copy()}
+			before, old := slices.Clone(want), list.Frozen()
 			s := Span{Cell: Cell{fmt.Sprint(r.IntN(2)), int64(r.IntN(1+int(seed%8)) - 2)}, First: last + 1}
 			var packed []byte
 			var added []Place
@@ -34,19 +34,19 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 			} else {
 				s = want[r.IntN(len(want))].Span()
 				if s.Last += uint64(r.IntN(60)); r.IntN(3) > 0 {
-					added = append(added, s.first())
+					added = append(added, s.FirstPlace())
 				}
 			}
 			margin := r.IntN(40)
-			if got, want := placesOf(list.around(s, margin, nil)), aroundInSlice(want, s, margin); !slices.Equal(got, want) {
+			if got, want := placesOf(list.Around(s, margin, nil)), aroundInSlice(want, s, margin); !slices.Equal(got, want) {
 				t.Fatalf("seed %d step %d: around(%v, %d) = %v, want %v", seed, step, s, margin, got, want)
 			}
 			for _, at := range added {
 				packed = pack(packed, at)
 			}
-			list.splice(s.first(), s.last(), string(packed))
+			list.Splice(s.FirstPlace(), s.LastPlace(), string(packed))
 			want = slices.DeleteFunc(want, func(at Place) bool { return at.Cell == s.Cell && s.Holds(at.Position) })
-			i := slices.IndexFunc(want, s.first().Less)
+			i := slices.IndexFunc(want, s.FirstPlace().Less)
 			if i < 0 {
 				i = len(want)
 			}
@@ -65,8 +65,8 @@ func placesOf(runs []Run) (places []Place) {
 	return places
 }
 
-func allPlaces(l runList) (places []Place) {
-	for run := range l.stored(firstPlace) {
+func allPlaces(l List) (places []Place) {
+	for run := range l.Stored(FirstPlaceIn(&tampv1.Cells{})) {
 		places = append(places, run.Place)
 	}
 	return places
@@ -86,26 +86,4 @@ func aroundInSlice(all []Place, s Span, margin int) []Place {
 		}
 	}
 	return slices.Concat(before[max(0, len(before)-margin):], in, after[:min(len(after), margin)])
-}
-
-func FuzzUnpack(f *testing.F) {
-	f.Add(string(appendRun(nil, Place{Cell{"p", -1}, 7}, origin{1, 2}, []*tampv1.File{{Path: "f", Digest: new(uint64(3))}}, 0)))
-	f.Add("\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff")
-	f.Fuzz(func(t *testing.T, packed string) {
-		if runs := Unpack(packed, "root", 1); len(runs) > len(packed) {
-			t.Fatalf("%d runs from %d bytes", len(runs), len(packed))
-		}
-	})
-}
-
-func FuzzParsePath(f *testing.F) {
-	for _, path := range []string{"a/b/0000002a/64/7-0.sst", "a/b/0000002A/64/7-x", "a/b/0000002a/064/7-x", "0000002a/64/7-x", "a/b/0000002a/64/7-x/y"} {
-		f.Add(path)
-	}
-	f.Fuzz(func(t *testing.T, path string) {
-		n, ok := ParsePath("a/b", path)
-		if issued := fmt.Sprintf("a/b/%08x/%d/%d-%s", n.Incarnation, n.Table, n.Counter, n.Name); ok != (issued == path && validName(n.Name)) {
-			t.Fatalf("ParsePath(%q) = %+v, %v", path, n, ok)
-		}
-	})
 }

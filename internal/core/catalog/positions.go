@@ -1,25 +1,5 @@
 package catalog
 
-// A Span is the runs of one cell from one position to another, both included.
-type Span struct {
-	Cell
-	First, Last uint64
-}
-
-// SpanOf returns the span from the first to the last of some runs of one cell.
-func SpanOf(runs []Run) Span {
-	return Span{runs[0].Cell, runs[0].Position, runs[len(runs)-1].Position}
-}
-
-// Span returns the span of just this place.
-func (a Place) Span() Span { return Span{a.Cell, a.Position, a.Position} }
-
-// Holds reports whether a position of the span's cell lies in it.
-func (s Span) Holds(position uint64) bool { return s.First <= position && position <= s.Last }
-
-func (s Span) first() Place { return Place{s.Cell, s.First} }
-func (s Span) last() Place  { return Place{s.Cell, s.Last} }
-
 // Positions is a set of one table's positions. They are dense, and a job's are usually close
 // together, so it is a sparse bitmap that keeps the word last used at hand. The zero value is empty.
 type Positions struct {

@@ -1,4 +1,4 @@
-package catalog
+package runstore
 
 import (
 	"slices"
@@ -7,12 +7,12 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// A page that grows past maxPageBytes is split, and one that shrinks below minPageBytes joins the next,
-// which may take it that much past maxPageBytes.
+// A page that grows past MaxPageBytes is split, and one that shrinks below MinPageBytes joins the next,
+// which may take it that much past MaxPageBytes.
 // A change copies its page, so pages are small; a job's inputs usually lie in one.
 const (
-	maxPageBytes = 2048
-	minPageBytes = maxPageBytes / 8
+	MaxPageBytes = 2048
+	MinPageBytes = MaxPageBytes / 8
 )
 
 // A page is one or more packed runs, in order.
@@ -23,11 +23,11 @@ type page struct {
 
 // newPage needs the length of a suffix that starts with a record, to find the last one.
 func newPage(data string, suffix int) page {
-	var last reader
+	var last Reader
 	for rest := data[len(data)-suffix:]; rest != ""; rest = rest[len(last.s):] {
 		last = firstRecord(rest)
 	}
-	return page{last.place(), data}
+	return page{last.Place(), data}
 }
 
 // cutAt returns the packed runs at or after a place. Within the place's cell, whose packed form
@@ -36,7 +36,7 @@ func cutAt(data string, at *Place, key []byte) string {
 	sawCell := false
 	for rest := data; rest != ""; {
 		r := firstRecord(rest)
-		if inCell := r.skip(key); (inCell && r.uvarint() >= at.Position) || (!inCell && sawCell) {
+		if inCell := r.skip(key); (inCell && r.Uvarint() >= at.Position) || (!inCell && sawCell) {
 			return rest
 		} else if inCell {
 			sawCell = true
@@ -45,7 +45,7 @@ func cutAt(data string, at *Place, key []byte) string {
 	}
 	for !sawCell && data != "" {
 		r := firstRecord(data)
-		if place := r.place(); !place.before(at) {
+		if place := r.Place(); !place.before(at) {
 			return data
 		}
 		data = data[len(r.s):]
@@ -64,27 +64,34 @@ func (p *page) from(at Place) string {
 // before returns what precedes a suffix of the page.
 func (p *page) before(suffix string) string { return p.data[:len(p.data)-len(suffix)] }
 
-// A runList holds a table's live runs, as a copy-on-write tree of pages.
-type runList struct {
+// A List holds a table's live runs, as a copy-on-write tree of pages.
+type List struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint  btree.PathHint
 	label string // The partition that was last given to a page's key or to a slab.
-	slabs slabs  // An Image has none.
-	marks []mark // Oldest first. Replaced, never changed.
-	sum   uint64 // See digest.go.
+	slabs slabs  // A frozen list has none.
+	Marks []Mark // Oldest first. Replaced, never changed.
+	sum   uint64
 }
 
-func newRunList() runList {
+// NewList returns an empty list.
+func NewList() List {
 	less := func(a, b page) bool { return a.last.before(&b.last) }
-	return runList{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
+	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
-// inCell yields the live runs of one cell, from a position on. The Run is reused.
-func (l *runList) inCell(at Place) func(yield func(*Run) bool) {
+// Frozen returns a copy that never changes, without the runs that are in slabs.
+func (l *List) Frozen() List { return List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum} }
+
+// Digest returns the sum of the hashes of the list's records, wherever they lie.
+func (l *List) Digest() uint64 { return l.sum }
+
+// InCell yields the live runs of one cell, from a position on. The Run is reused.
+func (l *List) InCell(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
-		l.flushCell(at.Cell)
-		at.Position = max(at.Position, l.markedThrough(at.Cell)+1)
+		l.FlushCell(at.Cell)
+		at.Position = max(at.Position, l.MarkedThrough(at.Cell)+1)
 		for run := range l.inPages(at) {
 			if run.Cell != at.Cell || !yield(run) {
 				return
@@ -93,20 +100,20 @@ func (l *runList) inCell(at Place) func(yield func(*Run) bool) {
 	}
 }
 
-// stored yields the runs at or after a place, marked or not. The Run is reused.
-func (l *runList) stored(at Place) func(yield func(*Run) bool) {
-	l.flushAll()
+// Stored yields the runs at or after a place, marked or not. The Run is reused.
+func (l *List) Stored(at Place) func(yield func(*Run) bool) {
+	l.FlushAll()
 	return l.inPages(at)
 }
 
-func (l *runList) inPages(at Place) func(yield func(*Run) bool) {
+func (l *List) inPages(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
 		l.pages.Ascend(page{last: at}, func(p page) bool {
 			if first {
 				p.data, first = p.from(at), false
 			}
-			for run := range eachRun(p.data) {
+			for run := range Each(p.data) {
 				if !yield(run) {
 					return false
 				}
@@ -126,7 +133,7 @@ type cellScan struct {
 
 // add takes the runs of the cell, whose packed form is key, from a page. It reports whether the next page may have more.
 func (c *cellScan) add(p *page, key []byte) bool {
-	prefetch(p.data[:min(len(p.data), maxPageBytes)])
+	Prefetch(p.data)
 	sawCell := false
 	for rest := p.data; rest != ""; {
 		pageRest, r := rest, firstRecord(rest)
@@ -155,16 +162,16 @@ func (c *cellScan) add(p *page, key []byte) bool {
 	return sawCell
 }
 
-// around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
-// It moves the hint, so it is not for an Image.
-func (l *runList) around(s Span, margin int, buf []Run) []Run {
+// Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
+// It moves the hint, so it is not for a frozen list.
+func (l *List) Around(s Span, margin int, buf []Run) []Run {
 	var runs []Run
 	if slab := l.slabOf(s.Cell); slab != nil {
 		runs = slab.around(s, margin, buf)
 	} else {
 		runs = l.aroundInPages(s, margin, buf)
 	}
-	first := max(countBefore(runs, s.First)-margin, countThrough(runs, l.markedThrough(s.Cell)))
+	first := max(countBefore(runs, s.First)-margin, countThrough(runs, l.MarkedThrough(s.Cell)))
 	if first > 0 {
 		runs = runs[:copy(runs, runs[first:])]
 	}
@@ -187,9 +194,9 @@ func countThrough(runs []Run, position uint64) (n int) {
 }
 
 // aroundInPages may return more runs before the span than the margin, and marked ones.
-func (l *runList) aroundInPages(s Span, margin int, buf []Run) []Run {
+func (l *List) aroundInPages(s Span, margin int, buf []Run) []Run {
 	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
-	pivot := page{last: s.first()}
+	pivot := page{last: s.FirstPlace()}
 	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
 	runs, before := scan.runs, countBefore(scan.runs, s.First)
 	if before < margin && (len(runs) == 0 || !scan.sawPrevious) {
@@ -210,9 +217,9 @@ func (l *runList) aroundInPages(s Span, margin int, buf []Run) []Run {
 	return runs
 }
 
-// splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
+// Splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
 // If the places are in different cells, the caller has flushed the slabs.
-func (l *runList) splice(first, last Place, packed string) {
+func (l *List) Splice(first, last Place, packed string) {
 	l.sum += sumRecords(packed)
 	if slab := l.slabOf(first.Cell); slab != nil && first.Position >= slab.first {
 		slab.splice(first, last, packed)
@@ -223,8 +230,8 @@ func (l *runList) splice(first, last Place, packed string) {
 	l.put(first, last, packed)
 }
 
-// put is splice for runs that the sum already has.
-func (l *runList) put(first, last Place, packed string) {
+// put is Splice for runs that the sum already has.
+func (l *List) put(first, last Place, packed string) {
 	old := make([]page, 0, 4)
 	l.pages.AscendHint(page{last: first}, func(p page) bool {
 		old = append(old, p)
@@ -249,7 +256,7 @@ func (l *runList) put(first, last Place, packed string) {
 		}
 		l.sum -= sumRecords(p.data)
 	}
-	if len(old) > 0 && len(head)+len(packed)+len(tail) < minPageBytes {
+	if len(old) > 0 && len(head)+len(packed)+len(tail) < MinPageBytes {
 		last := old[len(old)-1].last
 		l.pages.AscendHint(page{last: Place{last.Cell, last.Position + 1}}, func(p page) bool {
 			old, next = append(old, p), p.data
@@ -282,8 +289,9 @@ func sameLabel(label string, pages []page) string {
 	return strings.Clone(label)
 }
 
-// load adds a page after the last.
-func (l *runList) load(p page) {
+// Load adds a page after the last.
+func (l *List) Load(packed string) {
+	p := newPage(packed, len(packed))
 	if p.last.Partition != l.label {
 		l.label = strings.Clone(p.last.Partition)
 	}
@@ -298,7 +306,7 @@ func joinPages(pages []page, pieces ...string) []page {
 	for len(pieces) > 0 {
 		n, size := 1, len(pieces[0])
 		// What is too small for a page joins the next piece, even a full one.
-		for ; n < len(pieces) && len(pieces[n]) <= maxPageBytes && (size < minPageBytes || size+len(pieces[n]) <= maxPageBytes); n++ {
+		for ; n < len(pieces) && len(pieces[n]) <= MaxPageBytes && (size < MinPageBytes || size+len(pieces[n]) <= MaxPageBytes); n++ {
 			size += len(pieces[n])
 		}
 		if n == 1 {
@@ -317,7 +325,7 @@ func appendPages(pages []page, data string) []page {
 		size, last := 0, 0
 		for size < len(data) {
 			n := len(firstRecord(data[size:]).s)
-			if size > 0 && size+n > maxPageBytes {
+			if size > 0 && size+n > MaxPageBytes {
 				break
 			}
 			size, last = size+n, n
@@ -328,11 +336,11 @@ func appendPages(pages []page, data string) []page {
 	return pages
 }
 
-// atOrBefore returns the newest run of a place's cell that is not after the place. A file that was committed
+// AtOrBefore returns the newest run of a place's cell that is not after the place. A file that was committed
 // there and is still live is in that run, since a run moves only whole, into the one before it.
-func (l *runList) atOrBefore(at Place) (found Run, ok bool) {
-	shared := runList{pages: l.pages} // With a hint of its own, it may read an Image.
-	runs := shared.around(at.Span(), 1, nil)
+func (l *List) AtOrBefore(at Place) (found Run, ok bool) {
+	shared := List{pages: l.pages} // With a hint of its own, it may read a frozen list.
+	runs := shared.Around(at.Span(), 1, nil)
 	for _, run := range runs {
 		if run.Position <= at.Position {
 			found, ok = run, true

@@ -1,7 +1,8 @@
-package catalog
+package runstore
 
 import (
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -22,11 +23,12 @@ const (
 	// A shard has at most this many slabs. Beyond that the oldest is flushed.
 	maxSlabs = 8192
 	// A slab is flushed at this size.
-	maxSlabBytes = 4 * maxPageBytes
+	maxSlabBytes = 4 * MaxPageBytes
 )
 
-type slab struct {
-	list  *runList
+// A Slab holds the newest runs of one cell.
+type Slab struct {
+	list  *List
 	cell  Cell
 	hash  uint64
 	index int // In the list's slabs.
@@ -34,27 +36,41 @@ type slab struct {
 	packed strings.Builder
 	first  uint64
 	// The cell has no live run in the tree.
-	whole bool
+	whole      bool
+	newestWins bool
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
 	nextNumber uint64
-	counter    pairCounter
+	counter    PairCounter
 
-	older, newer *slab
+	older, newer *Slab
 }
 
-// add appends a packed run. Many cells get only one, so room for a whole job's is made at the second.
-func (s *slab) add(record []byte, position uint64, fanIn int) {
+// Next returns the slab's cell, and the number that its next ingested run takes.
+func (s *Slab) Next() (Cell, uint64) { return s.cell, s.nextNumber }
+
+// Add appends a packed run, and returns what a PairCounter would count for it. It may end the slab.
+func (s *Slab) Add(record []byte, position, bytes uint64, facts *Facts, fanIn int) (pairs int64, overlaidRows uint64) {
 	switch {
 	case s.packed.Len() == 0:
 		s.first = position
 	case s.packed.Cap()-s.packed.Len() < len(record):
+		// Many cells get only one run, so room for a whole job's is made at the second.
 		s.packed.Grow(max(len(record), min(maxSlabBytes, (len(record)+2)*fanIn)-2*s.packed.Cap()))
 	}
 	s.packed.Write(record)
+	s.list.sum += xxhash.Sum64(record)
+	s.nextNumber++
+	s.counter.Pairs, s.counter.OverlaidRows = 0, 0
+	s.counter.See(s.newestWins, s.cell, bytes, facts)
+	pairs, overlaidRows = s.counter.Pairs, s.counter.OverlaidRows
+	if s.packed.Len() >= maxSlabBytes {
+		s.flush()
+	}
+	return pairs, overlaidRows
 }
 
-// around is runList.around for a cell that has a slab.
-func (s *slab) around(span Span, margin int, buf []Run) []Run {
+// around is List.Around for a cell that has a slab.
+func (s *Slab) around(span Span, margin int, buf []Run) []Run {
 	key := appendCell(make([]byte, 0, 64), s.cell)
 	scan := cellScan{Span: span, runs: buf[:0], room: margin}
 	scan.add(&page{data: s.packed.String()}, key)
@@ -63,7 +79,7 @@ func (s *slab) around(span Span, margin int, buf []Run) []Run {
 	}
 	scan.runs = s.list.aroundInPages(span, margin, scan.runs)
 	for i := range scan.runs {
-		scan.runs[i].pageRest = scan.runs[i].record // What follows in the page may not be the cell's next run.
+		scan.runs[i].pageRest = scan.runs[i].Record // What follows in the page may not be the cell's next run.
 	}
 	scan.room = margin - (len(scan.runs) - countThrough(scan.runs, span.Last))
 	scan.add(&page{data: s.packed.String()}, key)
@@ -72,41 +88,49 @@ func (s *slab) around(span Span, margin int, buf []Run) []Run {
 
 // slabs are those of one table.
 type slabs struct {
-	pool  *slabPool
+	pool  *Pool
 	table uint64
-	all   []*slab
+	all   []*Slab
 }
 
-// A slabPool holds a shard's slabs from the oldest to the newest, and spare ones.
-type slabPool struct {
+// A Pool holds a shard's slabs from the oldest to the newest, and spare ones.
+type Pool struct {
 	// One map for all tables costs fewer cache misses than one for each. Of two cells with one hash, only one has a slab.
-	byHash         map[uint64]*slab
-	oldest, newest *slab
-	spare          []*slab
+	byHash         map[uint64]*Slab
+	oldest, newest *Slab
+	spare          []*Slab
+	runs           []Run // Scratch.
 }
 
-func hashCell(table uint64, cell Cell) uint64 {
-	return mix(table, uint64(cell.Window), xxhash.Sum64String(cell.Partition))
+// NewPool returns an empty pool.
+func NewPool() Pool { return Pool{byHash: map[uint64]*Slab{}} }
+
+// Len returns the number of slabs in use.
+func (p *Pool) Len() int { return len(p.byHash) }
+
+// HashCell returns the key of a cell's slab.
+func HashCell(table uint64, cell Cell) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return (xxhash.Sum64String(cell.Partition)+table)*odd + uint64(cell.Window)
 }
 
 // slabOf returns a cell's slab, or nil.
-func (l *runList) slabOf(cell Cell) *slab {
+func (l *List) slabOf(cell Cell) *Slab {
 	if len(l.slabs.all) == 0 {
 		return nil
 	}
-	if s := l.slabs.pool.byHash[hashCell(l.slabs.table, cell)]; s != nil && s.list == l && s.cell == cell {
+	if s := l.slabs.pool.byHash[HashCell(l.slabs.table, cell)]; s != nil && s.list == l && s.cell == cell {
 		return s
 	}
 	return nil
 }
 
-// slabFor returns the slab for a cell's next run. The caller must add one.
-func (c *Catalog) slabFor(t *Table, cell Cell) *slab {
-	l, pool := &t.runs, &c.slabPool
+// SlabFor returns the slab for a cell's next run. The caller must add one.
+func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Slab {
 	if s := l.slabOf(cell); s != nil {
 		return s
 	}
-	hash := hashCell(t.table, cell)
+	hash := HashCell(table, cell)
 	if other := pool.byHash[hash]; other != nil {
 		other.flush()
 	} else if len(pool.byHash) == maxSlabs {
@@ -115,23 +139,24 @@ func (c *Catalog) slabFor(t *Table, cell Cell) *slab {
 	if cell.Partition != l.label {
 		l.label = strings.Clone(cell.Partition)
 	}
-	c.runs = l.around(Place{cell, math.MaxUint64}.Span(), 1, c.runs)
+	pool.runs = l.Around(Place{cell, math.MaxUint64}.Span(), 1, pool.runs)
 	s := pool.take(hash)
-	s.list, s.cell, s.index, s.whole = l, Cell{l.label, cell.Window}, len(l.slabs.all), len(c.runs) == 0
+	s.list, s.cell, s.index, s.whole = l, Cell{l.label, cell.Window}, len(l.slabs.all), len(pool.runs) == 0
+	s.newestWins = newestWins
 	if !s.whole {
-		facts := c.runs[0].Facts()
+		facts := pool.runs[0].Facts()
 		s.nextNumber = facts.Last + 1
-		s.counter.see(&t.tableState, s.cell, c.runs[0].Bytes, &facts)
+		s.counter.See(newestWins, s.cell, pool.runs[0].Bytes, &facts)
 	}
-	l.slabs = slabs{pool, t.table, append(l.slabs.all, s)}
+	l.slabs = slabs{pool, table, append(l.slabs.all, s)}
 	return s
 }
 
 // flush moves the slab's runs into the tree, and ends the slab.
-func (s *slab) flush() { s.end(s.packed.String()) }
+func (s *Slab) flush() { s.end(s.packed.String()) }
 
 // end puts some runs into the tree in the stead of the slab's.
-func (s *slab) end(packed string) {
+func (s *Slab) end(packed string) {
 	l, at := s.list, Place{s.cell, s.first}
 	if packed != "" {
 		l.put(at, at, packed)
@@ -143,8 +168,8 @@ func (s *slab) end(packed string) {
 	own.pool.give(s)
 }
 
-// splice is runList.splice for runs that are all in the slab.
-func (s *slab) splice(first, last Place, packed string) {
+// splice is List.Splice for runs that are all in the slab.
+func (s *Slab) splice(first, last Place, packed string) {
 	data, key := s.packed.String(), appendCell(make([]byte, 0, 64), s.cell)
 	rest := cutAt(data, &first, key)
 	tail := cutAt(rest, &Place{last.Cell, last.Position + 1}, key)
@@ -152,14 +177,15 @@ func (s *slab) splice(first, last Place, packed string) {
 	s.end(data[:len(data)-len(rest)] + packed + tail)
 }
 
-func (l *runList) flushCell(cell Cell) {
+// FlushCell flushes the slab of one cell.
+func (l *List) FlushCell(cell Cell) {
 	if s := l.slabOf(cell); s != nil {
 		s.flush()
 	}
 }
 
-// flushIn flushes the slabs of some cells.
-func (l *runList) flushIn(cells *tampv1.Cells) {
+// FlushIn flushes the slabs of some cells.
+func (l *List) FlushIn(cells *tampv1.Cells) {
 	// A flush moves the last slab into the place of the one that ends, so this goes from the end.
 	for _, s := range slices.Backward(l.slabs.all) {
 		if s.cell.In(cells) {
@@ -168,18 +194,22 @@ func (l *runList) flushIn(cells *tampv1.Cells) {
 	}
 }
 
-func (l *runList) flushAll() {
+// Flushed reports whether all the runs are in the tree.
+func (l *List) Flushed() bool { return len(l.slabs.all) == 0 }
+
+// FlushAll moves all the runs that are in slabs into the tree.
+func (l *List) FlushAll() {
 	for len(l.slabs.all) > 0 {
 		l.slabs.all[0].flush()
 	}
 }
 
 // take returns an empty slab, as the newest.
-func (p *slabPool) take(hash uint64) (s *slab) {
+func (p *Pool) take(hash uint64) (s *Slab) {
 	if n := len(p.spare); n > 0 {
 		s, p.spare = p.spare[n-1], p.spare[:n-1]
 	} else {
-		s = &slab{}
+		s = &Slab{}
 	}
 	s.older = p.newest
 	if s.older == nil {
@@ -191,7 +221,7 @@ func (p *slabPool) take(hash uint64) (s *slab) {
 	return s
 }
 
-func (p *slabPool) give(s *slab) {
+func (p *Pool) give(s *Slab) {
 	if s.older == nil {
 		p.oldest = s.newer
 	} else {
@@ -203,6 +233,26 @@ func (p *slabPool) give(s *slab) {
 		s.newer.older = s.older
 	}
 	delete(p.byHash, s.hash)
-	*s = slab{}
+	*s = Slab{}
 	p.spare = append(p.spare, s)
+}
+
+// Warm has the processor fetch the slabs of some cells' hashes, and the ends of their buffers, all at once.
+func (p *Pool) Warm(hashes []uint64) {
+	slabs := make([]*Slab, 0, 64)
+	for _, hash := range hashes {
+		if s := p.byHash[hash]; s != nil {
+			slabs = append(slabs, s)
+		}
+	}
+	var sum uint64
+	for _, s := range slabs {
+		sum += s.nextNumber + uint64(s.cell.Window) + uint64(s.counter.Pairs)
+	}
+	for _, s := range slabs {
+		if packed := s.packed.String(); packed != "" {
+			sum += uint64(packed[len(packed)-1])
+		}
+	}
+	runtime.KeepAlive(sum) // Or the compiler would drop the loads.
 }
