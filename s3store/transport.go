@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/socket"
 )
 
 const (
@@ -96,6 +98,7 @@ func dial(r *http.Request) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn = socket.Direct(conn)
 	// A small object and its headers take one read.
 	return &connection{Conn: conn, answers: bufio.NewReaderSize(conn, 8<<10)}, nil
 }

@@ -49,7 +49,7 @@ func openBackend(dir, bucket string, synced bool) (*backend, error) {
 		syncing: make(chan struct{}, maxDiskCalls),
 		listing: make(chan struct{}, maxDiskCalls),
 		reading: make(chan struct{}, maxDiskCalls),
-		writing: make(chan struct{}, maxStagingCalls),
+		writing: make(chan struct{}, maxDiskCalls),
 		seed:    maphash.MakeSeed(),
 	}
 	var err error

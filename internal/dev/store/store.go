@@ -38,8 +38,6 @@ const (
 	maxConnections = 65536
 	// Each call into the file system holds a thread.
 	maxDiskCalls = 128
-	// Making files does not wait for the disk, and more threads would only contend for their folders.
-	maxStagingCalls = 16
 )
 
 // Config describes one store.
