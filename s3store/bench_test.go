@@ -40,3 +40,34 @@ func cpuTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// BenchmarkLargeObject puts and gets 64 MiB, and reports this process's CPU.
+func BenchmarkLargeObject(b *testing.B) {
+	s, err := Open(storetest.Start(b).Store, WithKeys(storetest.AccessKey, storetest.SecretKey))
+	if err != nil {
+		b.Fatal(err)
+	}
+	data := randomBytes(64 << 20)
+	for _, step := range []struct {
+		name string
+		do   func() error
+	}{
+		{"put", func() error { return put(b.Context(), s, "a", data) }},
+		{"get", func() error {
+			body, _ := s.Get(b.Context(), "a", 0, int64(len(data)))
+			_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, body, make([]byte, 1<<20))
+			return err
+		}},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			b.SetBytes(int64(len(data)))
+			before := cpuTime()
+			for b.Loop() {
+				if err := step.do(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64((cpuTime()-before).Milliseconds())/float64(b.N), "cpu-ms/op")
+		})
+	}
+}

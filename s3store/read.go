@@ -5,17 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
-	"sync"
+	"time"
 )
 
-// A range is read in requests of up to chunkBytes, so that each has a time limit and can be repeated.
-const chunkBytes = 8 << 20
+const (
+	noSuchKey = "NoSuchKey"
+	// No object is this large, so a longer range is asked for with no end.
+	maxRangeBytes = 1 << 50
+)
 
-const noSuchKey = "NoSuchKey"
-
-// Get implements worker.Store. Errors come from Read, which sends the requests.
+// Get implements worker.Store. Errors come from Read, which sends the request. A range takes one request, however
+// long it is. If that breaks off or stalls, another goes on from the same byte.
 func (s *Store) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	if offset < 0 || length < 0 {
 		return nil, fmt.Errorf("reading %s: there is no range of %d bytes at offset %d", path, length, offset)
@@ -30,85 +33,107 @@ type rangeReader struct {
 	store *Store
 	ctx   context.Context
 	path  string
-	// offset and left are the part of the range that has not been fetched.
+	// offset and left are the part of the range that has not been read.
 	offset, left int64
-	// unread is the end of buffer, which only a caller of short reads needs.
-	buffer, unread []byte
+	closed       bool
+
+	// body is that of the request under way, or nil. cancel ends the request, and stall calls it if a read takes too long.
+	body   io.ReadCloser
+	cancel context.CancelFunc
+	stall  *time.Timer
 }
 
-// chunkBuffers saves a merge from clearing, and the system from mapping, a new buffer for each large input.
-var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
-
-func (r *rangeReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		chunk := int(min(r.left, chunkBytes))
-		if len(p) >= chunk {
-			return r.fetch(p[:chunk])
-		}
-		if r.buffer == nil && chunk > chunkBytes/4 {
-			r.buffer = chunkBuffers.Get().(*[chunkBytes]byte)[:]
-		} else if r.buffer == nil {
-			r.buffer = make([]byte, chunk)
-		}
-		n, err := r.fetch(r.buffer[:chunk])
-		if err != nil {
-			return 0, err
-		}
-		r.unread = r.buffer[:n]
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	if len(r.unread) == 0 && r.left == 0 && len(r.buffer) == chunkBytes {
-		chunkBuffers.Put((*[chunkBytes]byte)(r.buffer))
-		r.buffer = nil
-	}
-	return n, nil
-}
-
-func (r *rangeReader) Close() error { return nil }
-
-// fetch fills p, or as much of it as the object has.
-func (r *rangeReader) fetch(p []byte) (n int, err error) {
-	if r.left == 0 {
+func (r *rangeReader) Read(p []byte) (n int, err error) {
+	switch {
+	case r.closed:
+		return 0, fs.ErrClosed
+	case r.left == 0:
 		return 0, io.EOF
-	}
-	err = r.store.do(r.ctx, call{verb: "reading", path: r.path, bytes: len(p)}, func(ctx context.Context) (err error) {
-		n, err = r.store.getOnce(ctx, r.path, r.offset, p)
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	r.offset += int64(n)
-	r.left -= int64(n)
-	if n < len(p) {
-		r.left = 0
-	}
-	if n == 0 {
-		return 0, io.EOF
-	}
-	return n, nil
-}
-
-// getOnce returns fewer bytes than p holds only if the server says that the object ends there.
-func (s *Store) getOnce(ctx context.Context, path string, offset int64, p []byte) (n int, err error) {
-	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1)}}
-	err = s.send(ctx, request{method: http.MethodGet, path: path, header: header}, func(answer *http.Response) (err error) {
-		// A server may answer a range from the start with the whole object.
-		if offset > 0 && !strings.HasPrefix(answer.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-			return errors.New("the server did not answer with the range that was asked for")
-		}
-		if size := answer.ContentLength; size >= 0 && size < int64(len(p)) {
-			p = p[:size]
-		}
-		n, err = io.ReadFull(answer.Body, p)
-		return err
-	})
-	switch refusal := refusalIn(err); {
-	case refusal.Code == noSuchKey:
-		return 0, errAbsent
-	case refusal.status == http.StatusRequestedRangeNotSatisfiable:
+	case len(p) == 0:
 		return 0, nil
 	}
+	if r.body != nil {
+		// Whatever went wrong with this request, the next will mend or report it.
+		if n, _ = r.readBody(p); n > 0 {
+			return n, nil
+		}
+	}
+	err = r.store.do(r.ctx, call{verb: "reading", path: r.path}, func(try context.Context) (err error) {
+		n, err = r.request(try, p)
+		return err
+	})
+	if err == nil && n == 0 {
+		err = io.EOF
+	}
 	return n, err
+}
+
+// request asks for what is left, and reads the first of it. The request outlasts the try, unless that ends first.
+// It returns no bytes and no error only if the server says that the object ends here.
+func (r *rangeReader) request(try context.Context, p []byte) (int, error) {
+	wanted := fmt.Sprintf("bytes=%d-", r.offset)
+	if r.left < maxRangeBytes {
+		wanted += fmt.Sprint(r.offset + r.left - 1)
+	}
+	var ctx context.Context
+	ctx, r.cancel = context.WithCancel(r.ctx)
+	defer context.AfterFunc(try, r.cancel)()
+	answer, err := r.store.open(ctx, request{method: http.MethodGet, path: r.path, header: http.Header{"Range": {wanted}}})
+	if err != nil {
+		r.cancel()
+		switch refusal := refusalIn(err); {
+		case refusal.Code == noSuchKey:
+			return 0, errAbsent
+		case refusal.status == http.StatusRequestedRangeNotSatisfiable:
+			r.left = 0
+			return 0, nil
+		}
+		return 0, err
+	}
+	r.body = answer.Body
+	// A server may answer a range from the start with the whole object.
+	if r.offset > 0 && !strings.HasPrefix(answer.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", r.offset)) {
+		r.endRequest()
+		return 0, errors.New("the server did not answer with the range that was asked for")
+	}
+	if answer.ContentLength >= 0 {
+		r.left = min(r.left, answer.ContentLength)
+	}
+	// The try's own time limit covers this read.
+	return r.take(io.ReadAtLeast(r.body, p[:min(int64(len(p)), r.left)], int(min(1, r.left))))
+}
+
+// readBody goes on with the request under way. The time between reads is the caller's, and has no limit.
+func (r *rangeReader) readBody(p []byte) (int, error) {
+	if r.stall == nil {
+		r.stall = time.AfterFunc(r.store.timeout, r.cancel)
+	} else {
+		r.stall.Reset(r.store.timeout)
+	}
+	n, err := io.ReadAtLeast(r.body, p[:min(int64(len(p)), r.left)], 1)
+	r.stall.Stop()
+	return r.take(n, err)
+}
+
+// take accounts for a read of the body, and ends the request if it has failed or has no more to give.
+func (r *rangeReader) take(n int, err error) (int, error) {
+	r.offset, r.left = r.offset+int64(n), r.left-int64(n)
+	if r.left == 0 || err != nil {
+		r.endRequest()
+	}
+	return n, err
+}
+
+func (r *rangeReader) endRequest() {
+	if r.body != nil {
+		_ = r.body.Close()
+		r.cancel()
+		r.body, r.stall = nil, nil
+	}
+}
+
+func (r *rangeReader) Close() error {
+	r.closed = true
+	r.endRequest()
+	return nil
 }

@@ -38,30 +38,47 @@ type request struct {
 
 // send makes one try. It calls read, which may be nil, only for an answer that reports success, and returns any other as an *s3Error.
 func (s *Store) send(ctx context.Context, r request, read func(*http.Response) error) error {
-	keys, err := s.keys.get(ctx)
+	answer, err := s.open(ctx, r)
 	if err != nil {
 		return err
+	}
+	defer finishAnswer(answer.Body)
+	if read == nil {
+		return nil
+	}
+	if err = read(answer); err != nil {
+		// These are the keys that signed the request, unless they were renewed just now.
+		keys, _ := s.keys.get(ctx)
+		return hideKeys(err, keys)
+	}
+	return nil
+}
+
+// open is send for a caller that reads the answer's body itself, and closes it.
+func (s *Store) open(ctx context.Context, r request) (*http.Response, error) {
+	keys, err := s.keys.get(ctx)
+	if err != nil {
+		return nil, err
 	}
 	signed, err := s.sign(ctx, r, keys)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	answer, err := s.transport.RoundTrip(signed)
-	if err != nil {
-		return hideKeys(err, keys)
-	}
-	defer func() {
-		// A connection is used again only if its answer was read to the end.
-		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10)
-		_ = answer.Body.Close()
-	}()
-	switch {
-	case answer.StatusCode >= http.StatusMultipleChoices:
+	if err == nil && answer.StatusCode >= http.StatusMultipleChoices {
 		err = s.failure(ctx, answer, keys)
-	case read != nil:
-		err = read(answer)
+		finishAnswer(answer.Body)
 	}
-	return hideKeys(err, keys)
+	if err != nil {
+		return nil, hideKeys(err, keys)
+	}
+	return answer, nil
+}
+
+// finishAnswer closes a body. Its connection is used again only if it was read to the end, so a short remainder is read first.
+func finishAnswer(body io.ReadCloser) {
+	_, _ = io.CopyN(io.Discard, body, 4<<10)
+	_ = body.Close()
 }
 
 func (s *Store) sign(ctx context.Context, r request, keys aws.Credentials) (*http.Request, error) {

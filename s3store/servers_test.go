@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"math"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
@@ -262,4 +265,34 @@ func TestThrottlingIsWaitedOutAtNearlyTheAllowedRate(t *testing.T) {
 			t.Fail()
 		}
 	})
+}
+
+func TestALongRangeTakesOneRequestAndResumesWhereItBreaksOrStalls(t *testing.T) {
+	data := randomBytes(3 * partBytes)
+	var requests atomic.Int64
+	var faulty atomic.Bool
+	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		answer := httptest.NewRecorder()
+		http.ServeContent(answer, r, "", time.Time{}, bytes.NewReader(data))
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		n := requests.Add(1)
+		if !faulty.Load() || answer.Body.Len() <= 2<<20 {
+			_, _ = answer.Body.WriteTo(w)
+			return
+		}
+		_, _ = io.CopyN(w, answer.Body, 2<<20-7)
+		if _ = http.NewResponseController(w).Flush(); n == 3 {
+			<-r.Context().Done()
+		}
+		panic(http.ErrAbortHandler)
+	})
+	if got, err := get(t.Context(), s, "a", 5, math.MaxInt); err != nil || !bytes.Equal(got, data[5:]) || requests.Load() != 1 {
+		t.Fatalf("read %d bytes in %d requests: %v", len(got), requests.Load(), err)
+	}
+	faulty.Store(true)
+	s.timeout = 2 * time.Second
+	if got, err := get(t.Context(), s, "a", 5, len(data)-10); err != nil || !bytes.Equal(got, data[5:len(data)-5]) {
+		t.Fatalf("read %d bytes: %v", len(got), err)
+	}
 }
