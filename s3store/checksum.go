@@ -30,6 +30,9 @@ const (
 	fullObject         = "FULL_OBJECT"
 )
 
+// checksumMode asks for an object's checksum along with it.
+var checksumMode = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
+
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	nvme       = crc64.MakeTable(0x9a6c9329ac4bc9b5)
@@ -89,7 +92,7 @@ func unsupported(err error) bool {
 // Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
 // The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
 func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
-	header, _, err := s.head(ctx, path, http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}})
+	header, _, err := s.head(ctx, path, checksumMode)
 	if kind := header.Get(checksumTypeHeader); err != nil || kind != "" && !strings.EqualFold(kind, fullObject) {
 		return nil, nil, err
 	}

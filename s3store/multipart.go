@@ -158,20 +158,27 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		r.header.Set(crcHeader, encodeCRC(u.crc))
 		r.header.Set(checksumTypeHeader, fullObject)
 	}
-	repeat := false
+	ended := false
 	err = s.do(ctx, call{verb: "finishing", path: u.Path, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
 		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
-		if repeat && refusalIn(err).Code == noSuchUpload {
-			// An earlier try may have worked, and its answer been lost.
+		// An earlier copy of this request may have worked, and its answer been lost.
+		if ended = refusalIn(err).Code == noSuchUpload; ended {
 			return nil
 		}
-		repeat = true
 		return err
 	})
-	if err != nil {
+	if err == nil {
+		err = s.confirm(ctx, u.Path, size)
+	}
+	if err != nil || !ended || !u.wholeCRC {
 		return err
 	}
-	return s.confirm(ctx, u.Path, size)
+	// Or the upload was aborted, and the object is an older one of the same size.
+	header, _, err := s.head(ctx, u.Path, checksumMode)
+	if err != nil || header.Get(crcHeader) != encodeCRC(u.crc) {
+		return fmt.Errorf("the upload of %s to %s has ended, and the object is not known to have its bytes", u.Path, s.name)
+	}
+	return nil
 }
 
 // ListMultiparts returns the unfinished uploads under prefix.

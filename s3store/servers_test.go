@@ -136,6 +136,20 @@ func TestACompletionThatMadeNoObjectFails(t *testing.T) {
 	wantOutage(t, put(t.Context(), s, "a", randomBytes(partBytes+1)), "has 0 bytes")
 }
 
+func TestAnOlderObjectOfTheSameSizeIsNoCompletedUpload(t *testing.T) {
+	config, data := storetest.Start(t).Store, randomBytes(partBytes+1)
+	roundTrip(t, open(t, config), "a", data)
+	s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			refuse(w, r, http.StatusNotFound, noSuchUpload)
+			return
+		}
+		server.ServeHTTP(w, r)
+	})
+	data[0]++
+	wantOutage(t, put(t.Context(), s, "a", data), "not known to have its bytes")
+}
+
 func TestAFailureInsideASuccessfulAnswerIsAFailure(t *testing.T) {
 	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		refuse(w, r, http.StatusOK, "InternalError")
