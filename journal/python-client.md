@@ -54,4 +54,4 @@ The price is that a filter on floats skips no row groups.
 ## Reading one key
 
 One key of a table of 20 million rows (158 MB, not merged) takes 56 ms and reads one row group, which is 4.6% of the bytes. The aim was 1%.
-Row groups of 8 MiB in place of 32 gave 1.2%, but made the files 10% larger, so they were not kept. pyarrow's datasets do not use Parquet's page index, which would give both.
+Row groups of 8 MiB in place of 32 gave 1.2%, but made the files 10% larger, so they were not kept. A smaller dictionary page wins that back for random floats, but made a table of URLs 46% larger. pyarrow's datasets do not use Parquet's page index, which would give both.

@@ -182,12 +182,12 @@ func TestThePageShowsBytesAndEachTablesShareOfTheWorkers(t *testing.T) {
 
 	b := newBrowser(t)
 	b.open("http://" + n.Address)
-	b.await("#totals", "Live size16 MiB", "Waiting for a slot0 jobs", "Garbage0 files, 0 B")
+	b.await("#totals", "Live size16 MiB", "Waiting for a slot0 jobs", "Garbage size0 B")
 	b.await("#worst tbody tr:first-child", "large", "60%")
 	b.await("#worst tbody tr:last-child", "small", "20%")
 	b.act("#search", "value", object{"text": "small"})
 	b.await("#found", "20%")
 	b.act("#worst a", "click", object{})
-	b.await("#table", "60%, with weight 1", "12 MiB")
+	b.await("#table", "Of all slots60%Weight1", "12 MiB")
 	b.wantClean()
 }

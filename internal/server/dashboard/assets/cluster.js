@@ -2,6 +2,7 @@ import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } fr
 import { bytes, clock, count, plural, rate, seconds, share, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
+const SHARDS_NAMED = 4;
 
 export function summary({ id, genesis, members, ready, warnings, tables }) {
   const up = members.filter((member) => member.status).length;
@@ -43,7 +44,8 @@ function replicas({ status, error }, shards) {
   };
   return prose(Object.entries(replicaStates).map(([state, [tone, text]]) => {
     const some = status.shards.filter((replica) => word(replica.state) === state);
-    return some.length > 0 && badge(tone, `${text} ${some.map(({ shard }) => shard).join(", ")}`, some.map(about).join("\n"));
+    const which = some.length > SHARDS_NAMED ? plural(some.length, "shard") : some.map(({ shard }) => shard).join(", ");
+    return some.length > 0 && badge(tone, `${text} ${which}`, some.map(about).join("\n"));
   }), status.unfit !== "" && h("p", { class: "dim" }, status.unfit));
 }
 
@@ -82,13 +84,14 @@ export function totals({ totals: t, shards }) {
     Tables: count(t.tables),
     "Live files": count(t.files),
     "Live size": bytes(t.bytes),
-    "Dead rows": `at most ${count(t.overlaid_rows)}`,
+    "Dead rows, at most": count(t.overlaid_rows),
     "Waiting for a slot": `${plural(t.ready_jobs, "job")}, ${bytes(t.ready_bytes)}`,
     "Jobs committed": count(t.committed_jobs),
     Ingested: bytes(t.ingested_bytes),
     "Written by merges": bytes(t.merged_bytes),
     "Write amplification": t.ingested_bytes > 0 ? `${rate(1 + t.merged_bytes / t.ingested_bytes)}×` : "–",
-    Garbage: `${plural(t.garbage_files, "file")}, ${bytes(t.garbage_bytes)}`,
+    "Garbage files": count(t.garbage_files),
+    "Garbage size": bytes(t.garbage_bytes),
     "Kept for backups": bytes(t.backup_bytes),
     "Held files": count(t.held_files),
     "Quarantined runs": count(t.quarantined_runs),

@@ -32,7 +32,7 @@ const plots = [
   },
   {
     title: "Bytes merged", about: "Bytes a second that merges and writers committed", idle: "a shard is down",
-    unit: "a second", format: bytes, lines: [(s) => s.merged, (s) => s.ingested], note: (s) => badge("warn", `ingested ${bytes(s.ingested)}`),
+    unit: "/ s", format: bytes, lines: [(s) => s.merged, (s) => s.ingested], note: (s) => badge("warn", `ingested ${bytes(s.ingested)}`),
   },
   latency("Commit latency", "commit", "From a result's arrival until its verdict", "no commits"),
   latency("Start delay", "start", "From when a job became possible until its first grant", "no jobs started"),
