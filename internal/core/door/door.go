@@ -128,6 +128,10 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		case call.Command.GetDecline() != nil:
 			d.decline(s, call)
 		default:
+			if refusal := d.refusal(call); refusal != nil {
+				d.answer(s, call.ID, refusal)
+				continue
+			}
 			if release := call.Command.GetRelease(); release != nil {
 				s.spareRetry(now, release.GetCause())
 			}

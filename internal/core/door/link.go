@@ -26,7 +26,8 @@ type link struct {
 	leader, term   uint64
 	heardAt        time.Duration
 	reachableUntil time.Duration
-	reports, gaps  uint64 // The latest report's number, and how often that was not the next.
+	lag            time.Duration // Of the leader's ticks.
+	reports, gaps  uint64        // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
 	epoch          uint64
 	bestReach      uint32
@@ -124,7 +125,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 		}
 	}
 	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
-	l.epoch = r.GetEpoch()
+	l.epoch, l.lag = r.GetEpoch(), time.Duration(r.GetLagMs())*time.Millisecond
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= timing.DoorPing*3/4
 	if mine {
