@@ -59,8 +59,8 @@ type queue[T any] struct {
 }
 
 type sized[T any] struct {
-	item  T
-	bytes int
+	item        T
+	bytes, work int
 }
 
 // Size measures items.
@@ -76,7 +76,10 @@ func (s Size) Times(n int) Size { return Size{s.Items * n, s.Bytes * n} }
 func (b *Batcher[T]) Size() Size { return b.size }
 
 // Add queues an item behind the others of its queue.
-func (b *Batcher[T]) Add(to Queue, item T, bytes int) {
+func (b *Batcher[T]) Add(to Queue, item T, bytes int) { b.AddHeavy(to, item, bytes, 1) }
+
+// AddHeavy is Add for an item that takes up the room of several in a cut. While it waits, it counts as one.
+func (b *Batcher[T]) AddHeavy(to Queue, item T, bytes, work int) {
 	if to.Table != b.lastTable {
 		b.lastTable, b.lastSince = to.Table, b.cuts
 	}
@@ -92,7 +95,7 @@ func (b *Batcher[T]) Add(to Queue, item T, bytes int) {
 		// Growing would copy the taken ones too, for as long as the queue never empties.
 		q.items, q.next = q.items[q.next:], 0
 	}
-	q.items = append(q.items, sized[T]{item, bytes})
+	q.items = append(q.items, sized[T]{item, bytes, work})
 	b.size.Items++
 	b.size.Bytes += bytes
 }
@@ -191,7 +194,7 @@ func (b *Batcher[T]) takeTurn(batch []T, q *queue[T], taken *Size, limit Size) [
 		first := q.items[q.next]
 		q.items[q.next] = sized[T]{}
 		batch = append(batch, first.item)
-		*taken = Size{taken.Items + 1, taken.Bytes + first.bytes}
+		*taken = Size{taken.Items + first.work, taken.Bytes + first.bytes}
 		b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
 		// A small item still takes one of the entry's places.
 		if cost := max(first.bytes, limit.Bytes/limit.Items); q.kind == &b.others {

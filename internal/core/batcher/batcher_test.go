@@ -164,3 +164,13 @@ func TestPlainItemsSaveUpNothingWhileTheyHaveNoRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestHeavyItemsFillACutSooner(t *testing.T) {
+	var b Batcher[int]
+	for i := range 16 {
+		b.AddHeavy(Queue{Table: 1}, i, 10, 1000)
+	}
+	if cut := b.Cut(nil, Size{Items: 2048, Bytes: 1 << 20}); len(cut) != 3 || b.Size().Items != 13 {
+		t.Errorf("the cut has %d items, and %d wait", len(cut), b.Size().Items)
+	}
+}

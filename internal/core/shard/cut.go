@@ -42,7 +42,7 @@ func (l *leader) mayCut() bool {
 	}
 	all := waiting
 	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
-		all = batcher.Size{Items: all.Items + len(p.requests), Bytes: all.Bytes + len(p.data)}
+		all = batcher.Size{Items: all.Items + p.work, Bytes: all.Bytes + len(p.data)}
 	}
 	return !all.Reaches(entryLimit)
 }

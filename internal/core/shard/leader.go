@@ -55,12 +55,14 @@ type request struct {
 	requestID
 	link    *doorLink
 	command *wire.Command
+	work    int // See catalog.Work. It is set only for a command from the queue.
 }
 
 type proposal struct {
 	entry    *wire.Entry
 	data     []byte
 	requests []request // One for each of the entry's commands.
+	work     int
 }
 
 func newLeader(s *Shard, term uint64) *leader {
@@ -80,7 +82,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		return
 	}
 	for i, cmd := range f.GetCommands() {
-		r := request{requestID{f.GetDoor(), f.GetIds()[i]}, link, cmd}
+		r := request{requestID: requestID{f.GetDoor(), f.GetIds()[i]}, link: link, command: cmd}
 		if _, resent := l.pending[r.requestID]; resent {
 			continue
 		}
@@ -99,7 +101,8 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			l.answer(r, refusal)
 		} else {
 			l.declined.add(l.now, cmd.GetDecline())
-			l.queue.Add(l.queueOf(cmd), r, cmd.Size())
+			r.work = catalog.Work(cmd)
+			l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
 		}
 	}
 }
@@ -179,10 +182,12 @@ func (l *leader) cut() *proposal {
 	l.dispatcher.StampAge(entry)
 	requests = l.appendExpiries(requests, entry.GetTimeMs())
 	entry.Commands = make([]*wire.Command, len(requests))
+	work := 0
 	for i, r := range requests {
 		entry.Commands[i] = r.command
+		work += max(r.work, 1)
 	}
-	return &proposal{entry, wire.EncodeEntry(entry), requests}
+	return &proposal{entry, wire.EncodeEntry(entry), requests, work}
 }
 
 // appendLives starts the term's first entry, so that no token is issued before a cold start is noticed.

@@ -1,0 +1,27 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A result smaller than this has too few runs to be worth counting.
+const bulkResultBytes = 1 << 10
+
+// Work estimates what it takes to apply a command, as a number of ordinary commands. Each run of an ingest costs
+// about as much as one, however few bytes it has.
+func Work(cmd *wire.Command) int {
+	packed := cmd.GetResult()
+	if len(packed) < bulkResultBytes {
+		return 1
+	}
+	var result wire.Result
+	if result.Unpack(packed) != nil {
+		return 1
+	}
+	runs := 0
+	for range runstore.Each(result.GetRuns()) {
+		runs++
+	}
+	return max(runs, 1)
+}
