@@ -10,7 +10,7 @@ import (
 )
 
 func listingOf(image *Image, filter *tampv1.ListFilesRequest) (encoded []byte) {
-	Update{Image: image}.Encode(filter, nil, nil, func(runs []byte) bool {
+	Update{Image: image}.Encode(filter, nil, func(runs []byte) bool {
 		encoded = append(encoded, runs...)
 		return true
 	})

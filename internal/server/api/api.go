@@ -34,7 +34,6 @@ type Service struct {
 	certificate  Certificate
 	leads        leadsHint
 	longListings listingShares
-	pieces       pieceMemo
 	backups      backupCache
 	watch        watch
 }

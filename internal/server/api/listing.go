@@ -108,7 +108,7 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	w := listingWriter{stream: stream, table: filter.Table, shares: &s.longListings}
 	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
 	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
-		update.Encode(filter, &s.pieces, w.addSpan, w.addRuns)
+		update.Encode(filter, w.addSpan, w.addRuns)
 	}
 	if w.release != nil {
 		defer w.release()
