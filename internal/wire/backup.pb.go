@@ -257,8 +257,10 @@ type BackupHold struct {
 	State   BackupState `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.wire.BackupState" json:"state,omitempty"`
 	Request uint64      `protobuf:"fixed64,4,opt,name=request,proto3" json:"request,omitempty"`
 	// The backup names no file of a later token, nor of one that was open. Rising.
-	LastCounter   uint64   `protobuf:"varint,5,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
-	Open          []uint64 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	LastCounter uint64   `protobuf:"varint,5,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
+	Open        []uint64 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	// Nor of the tokens of blocks that were unspent. Rising: the first of each range, and then the one after its last.
+	Unspent       []uint64 `protobuf:"varint,7,rep,packed,name=unspent,proto3" json:"unspent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *BackupHold) GetLastCounter() uint64 {
 func (x *BackupHold) GetOpen() []uint64 {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *BackupHold) GetUnspent() []uint64 {
+	if x != nil {
+		return x.Unspent
 	}
 	return nil
 }
@@ -575,7 +584,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"attempt_ms\x18\x05 \x01(\x03R\tattemptMs\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12%\n" +
-	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\"\xbd\x01\n" +
+	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\"\xd7\x01\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -583,7 +592,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.tamp.wire.BackupStateR\x05state\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\x06R\arequest\x12!\n" +
 	"\flast_counter\x18\x05 \x01(\x04R\vlastCounter\x12\x12\n" +
-	"\x04open\x18\x06 \x03(\x04R\x04open\"\xaa\x03\n" +
+	"\x04open\x18\x06 \x03(\x04R\x04open\x12\x18\n" +
+	"\aunspent\x18\a \x03(\x04R\aunspent\"\xaa\x03\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x16\n" +

@@ -193,11 +193,11 @@ func (b *backups) inForce() []*wire.BackupHold {
 // openHolds puts new holds into force and freezes the state, with nothing in between. So a hold keeps
 // exactly what its backup names, and every replica, and so any later leader, has the same state to save.
 func (c *Catalog) openHolds() {
-	open := c.openCounters()
+	open := c.openTokens()
 	b := &c.backups
 	opened := b.Holds[len(b.inForce()):]
 	for _, h := range opened {
-		h.LastCounter, h.Open = c.lastCounter, open
+		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.leases, open.unspent
 	}
 	b.opening = 0
 	if len(opened) > 0 && RunningBackup(b.Backups) != nil {

@@ -187,7 +187,7 @@ func (c *Catalog) spend(b *block) {
 // closeBlock ends a block, and with it the tokens that are still unspent.
 func (c *Catalog) closeBlock(b *block) {
 	if b.unspent > 0 {
-		for _, counter := range c.appendUnspent(nil, b) {
+		for counter := range c.unspentOf(b) {
 			c.verdicts.record(counter, lateVerdict, c.timeMs)
 		}
 	}
@@ -218,28 +218,56 @@ func (c *Catalog) releaseBlock(owner uint64, token *tampv1.Token) (*wire.Outcome
 	return lateVerdict.outcome(), true
 }
 
-func (c *Catalog) appendUnspent(counters []uint64, b *block) []uint64 {
-	for counter := b.counter + 1; b.covers(counter); counter++ {
-		if c.isUnspent(counter) {
-			counters = append(counters, counter)
+// unspentOf yields the counters of a block's unspent tokens.
+func (c *Catalog) unspentOf(b *block) func(yield func(uint64) bool) {
+	return func(yield func(uint64) bool) {
+		for counter := b.counter + 1; b.covers(counter); counter++ {
+			if c.isUnspent(counter) && !yield(counter) {
+				return
+			}
 		}
 	}
-	return counters
 }
 
-// openCounters returns, rising, the counters under which a result may still commit.
-func (c *Catalog) openCounters() (counters []uint64) {
+func (c *Catalog) countUnspent(b *block) (n int) {
+	for range c.unspentOf(b) {
+		n++
+	}
+	return n
+}
+
+// openTokens are those under which a result may still commit. Every backup keeps a set, so the many that are
+// unspent are kept as ranges.
+type openTokens struct {
+	leases []uint64 // Rising.
+	// The first counter of each range, and then the one after its last. Rising.
+	unspent []uint64
+}
+
+func (o openTokens) has(counter uint64) bool {
+	_, leased := slices.BinarySearch(o.leases, counter)
+	boundsPassed, _ := slices.BinarySearch(o.unspent, counter+1)
+	return leased || boundsPassed%2 == 1
+}
+
+func (c *Catalog) openTokens() (o openTokens) {
 	for _, l := range c.leases.byDeadline {
 		if l.kind != wire.LeaseKind_LEASE_KIND_PIN {
-			counters = append(counters, l.counter)
+			o.leases = append(o.leases, l.counter)
 		}
 	}
+	slices.Sort(o.leases)
 	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
-		counters = c.appendUnspent(counters, b)
+		for counter := range c.unspentOf(b) {
+			if n := len(o.unspent); n > 0 && o.unspent[n-1] == counter {
+				o.unspent[n-1]++
+			} else {
+				o.unspent = append(o.unspent, counter, counter+1)
+			}
+		}
 		return true
 	})
-	slices.Sort(counters)
-	return counters
+	return o
 }
 
 // oldestBlock returns the lowest counter of an open block. Verdicts from there on must be kept, since
@@ -269,7 +297,7 @@ func (c *Catalog) loadBlocks(blocks []*wire.SavedBlock) error {
 		if b.counter >= c.lastCounter || c.lastCounter-b.counter < uint64(b.tokens) || c.lastCounter == math.MaxUint64 {
 			return fmt.Errorf("block %d has tokens that were never issued", b.counter)
 		}
-		b.unspent = uint32(len(c.appendUnspent(nil, b)))
+		b.unspent = uint32(c.countUnspent(b))
 		c.blocks.add(b)
 	}
 	return nil
@@ -278,7 +306,7 @@ func (c *Catalog) loadBlocks(blocks []*wire.SavedBlock) error {
 func (c *Catalog) checkBlocks() (err error) {
 	total := 0
 	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
-		unspent := len(c.appendUnspent(nil, b))
+		unspent := c.countUnspent(b)
 		total += unspent
 		if unspent == 0 || unspent != int(b.unspent) {
 			err = fmt.Errorf("block %d has %d unspent tokens, but counts %d", b.counter, unspent, b.unspent)

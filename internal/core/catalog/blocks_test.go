@@ -28,6 +28,27 @@ func TestABackupHoldsOnlyTheTokensOfABlockThatHadCommitted(t *testing.T) {
 	}
 }
 
+func TestABackupKeepsUnspentTokensAsRanges(t *testing.T) {
+	c := newBackedUp()
+	tokens := append(c.takeTokens(1000), c.takeTokens(1000)...)
+	spent := map[int]bool{0: true, 1: true, 500: true, 502: true, 1999: true}
+	for i := range tokens {
+		if spent[i] {
+			c.do(resultOf(tokens[i], 1, 1))
+		}
+	}
+	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1))
+	hold := reloaded(t, c.Catalog).Backups().GetHolds()[0]
+	for i, lease := range tokens {
+		if got := committedBefore(hold, lease.GetToken().GetCounter()); got != spent[i] {
+			t.Errorf("the backup names the files of token %d: %v", i, got)
+		}
+	}
+	if hold.SizeVT() > 100 {
+		t.Errorf("the hold takes %d bytes", hold.SizeVT())
+	}
+}
+
 // With no verdict, a spent token of an open block would look unspent, and could commit again.
 func TestVerdictsOutlastTheirBlock(t *testing.T) {
 	c := newBackedUp()

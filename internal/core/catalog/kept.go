@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -88,11 +87,7 @@ func (t *tableState) Known(yield func(string) bool) {
 // committedBefore reports whether a token that did commit had done so when a hold was taken.
 // An import has no token, so it counts as older than every hold.
 func committedBefore(h *wire.BackupHold, counter uint64) bool {
-	if counter > h.LastCounter {
-		return false
-	}
-	_, open := slices.BinarySearch(h.Open, counter)
-	return !open
+	return counter <= h.LastCounter && !openTokens{h.Open, h.Unspent}.has(counter)
 }
 
 // inBackup reports whether one of the holds names a live file. The newest names all that the others do.

@@ -8,7 +8,7 @@ type Sweep struct {
 	root        string
 	incarnation uint32
 	issued      issuedTokens
-	open        []uint64 // Rising.
+	open        openTokens
 	images      map[uint64]*Image
 }
 
@@ -16,7 +16,7 @@ type Sweep struct {
 func (c *Catalog) Sweep(tables []uint64) *Sweep {
 	s := &Sweep{
 		root: c.settings.GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
-		open: c.openCounters(), images: map[uint64]*Image{},
+		open: c.openTokens(), images: map[uint64]*Image{},
 	}
 	for _, id := range tables {
 		if image := c.imageOf(id); image != nil && !image.deletingPaused && !c.deletingStopped() {
@@ -43,8 +43,7 @@ func (s *Sweep) Closed(path string) bool {
 func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
 	n, ok := ParsePath(s.root, path)
 	issued := ok && n.Incarnation == s.incarnation && s.issued.has(n.Counter)
-	_, open := slices.BinarySearch(s.open, n.Counter)
-	return n, issued && s.images[n.Table] != nil && !open
+	return n, issued && s.images[n.Table] != nil && !s.open.has(n.Counter)
 }
 
 // Orphans returns the paths that nothing can ever need: their token was issued and is closed, and
