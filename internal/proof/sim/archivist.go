@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,6 +26,8 @@ type savedBackup struct {
 	complete, exported bool
 	// A backup is forfeit if the store loses it before the register calls it complete, and so before anybody is told of it.
 	forfeit bool
+	// unmarked is true if it lost the mark of an export.
+	unmarked bool
 }
 
 func (w *world) vault() *backup.Vault {
@@ -130,10 +133,23 @@ func (w *world) forfeitRunningBackups() {
 	}
 }
 
+// forfeitExports follows a rollback that takes an export's mark, and no stamp. Nothing can show that it happened.
+func (w *world) forfeitExports() {
+	hidden := w.store.loss.hidden
+	for path := range hidden {
+		if _, stored := w.store.own[path]; stored && strings.HasPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId())) {
+			return
+		}
+	}
+	for id, saved := range w.store.backups {
+		saved.unmarked = saved.unmarked || hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)]
+	}
+}
+
 // checkNotBackedUp precedes a deletion.
 func (w *world) checkNotBackedUp(path string) {
 	for id, saved := range w.store.backups {
-		if !saved.complete && !saved.exported || saved.forfeit {
+		if !saved.complete && (!saved.exported || saved.unmarked) || saved.forfeit {
 			continue
 		}
 		w.reach("checked: deletes beside a backup")

@@ -27,6 +27,10 @@ func (w *world) awaitColdStarts() {
 	}
 	w.reach("cold start")
 	began := w.now
+	// The pause is in shard time, which stands still while a disk does.
+	for _, n := range w.nodes {
+		began = max(began, n.stalledUntil)
+	}
 	w.await(settleWithin, func() string {
 		w.hastenQuarantine()
 		for _, g := range w.groups {

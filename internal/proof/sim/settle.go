@@ -60,6 +60,7 @@ func (w *world) settle() {
 	})
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
+	w.workThroughQueues()
 	w.awaitColdStarts()
 	w.await(settleWithin, func() string {
 		w.hastenQuarantine()
@@ -87,6 +88,22 @@ func (w *world) settle() {
 			h.inspectCatalog()
 		}
 	}
+}
+
+// workThroughQueues lets a few slots finish the thousands of parts that some seeds leave waiting. The time allowed for
+// settling is the cluster's, so it begins once jobs no longer wait only for a slot.
+func (w *world) workThroughQueues() {
+	const manyJobs = 100
+	w.await(5*settleWithin, func() string {
+		queued := slices.ContainsFunc(w.groups, func(g *group) bool {
+			h := w.leaderOf(g)
+			return h != nil && h.shard.Status().GetWaitingJobs()+h.shard.Status().GetBacklogRuns() >= manyJobs
+		})
+		if queued && w.now < w.weather.changedAt+time.Second {
+			return "merging goes on and on"
+		}
+		return ""
+	})
 }
 
 // hastenQuarantine skips the minutes that a quarantined run waits for its next try.

@@ -38,6 +38,7 @@ func (w *world) loseStore(age time.Duration) func() {
 			s.loss.revived[c.path] = c.deleted
 		}
 	}
+	w.forfeitExports()
 	return func() { s.loss = nil }
 }
 
