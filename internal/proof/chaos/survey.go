@@ -127,13 +127,17 @@ func (s *survey) faultedItself(a *attempt) bool {
 	})
 }
 
+// endedByOthers reports whether an operator may have ended an attempt's job, or a quarantined part its merge. The
+// checker knows when that can be.
+func (s *survey) endedByOthers(a *attempt) bool {
+	return isOf(a.table, retainedTable, curatedTable, droppedTable) || s.badMerges[mergeID{a.table, a.merge}]
+}
+
 // healthyLeasesLost holds promise 7 to what only the lab knows: that its workers renew unless it stops them.
 // In an outage a worker may be cut off from every node that serves.
 func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 	for _, a := range slices.SortedFunc(maps.Values(s.attempts), func(a, b *attempt) int { return cmp.Compare(a.lostEvent, b.lostEvent) }) {
-		// An operator ends these tables' jobs, and a quarantined part ends its merge. The checker knows when.
-		endedByOthers := isOf(a.table, retainedTable, curatedTable, droppedTable) || s.badMerges[mergeID{a.table, a.merge}]
-		if a.lost == 0 || endedByOthers || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
+		if a.lost == 0 || s.endedByOthers(a) || s.faultedItself(a) || s.during(span{a.granted, a.lost}, func(p period) bool { return p.effect == outage }) {
 			continue
 		}
 		text := fmt.Sprintf("%s was running, yet lost the lease that it got after %v by %v", a.worker, a.granted, a.lost)
@@ -205,7 +209,7 @@ func (s *survey) figures(f facts) figures {
 		if a.committed && a.commit.to <= f.Ended {
 			underLoad++
 		}
-		if a.lost != 0 && !s.faultedItself(a) {
+		if a.lost != 0 && !s.faultedItself(a) && !s.endedByOthers(a) {
 			out.HealthyLeasesLost++
 		}
 	}
