@@ -47,8 +47,13 @@ The first version (7cd5c58) took 1.3 to 2.1 times the prototype's time, and the 
 
 Pages that shrink by under 4% also skip Zstandard for the next seven.
 
+Shapes that had not been tuned to (a random text as the key, a time as the first sort column, 40 disjoint files) showed the worst gap in Snappy, which is pyarrow's default. Its "better" encoder took
+1.6 to 2.0 s for strings and the plain one 1.0 s, for 94 MiB against 100, where pyarrow makes 109. The plain one is used.
+
 ## What did not work, and what is left
 
+- **Small, simple jobs** gain less: single runs beside pyarrow's sort gave 1.4 times its speed for 2 million rows in 40 disjoint files, or with a time as the first sort column.
+  Disjoint files are decoded and encoded again, where their row groups could be copied.
 - **Dictionaries of numbers** are up to 45% of narrow on a busy machine: 17 ns a value for 100,000 doubles, nearly all in missed caches. Keeping close integers in one cache line made no clear difference for times,
   and cannot help doubles. One dictionary for the whole job would fix it, as in the prototype, at the price of a third form of vector and of memory that follows the job.
 - **A running total in the hash of lists,** to save a dependent store, was slower: 292 to 315 µs a batch against 234 to 243.

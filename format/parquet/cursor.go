@@ -122,11 +122,13 @@ func newAdapter(file *schema, leaf *node) *adapter {
 		wider = append(wider, n)
 	}
 	slices.Reverse(wider)
-	for parent := file.root; len(own) < len(wider); own = append(own, parent) {
-		parent = file.nodes[nodeKey{parent, wider[len(own)].path}]
-		if parent == nil || parent.untyped() {
+	parent := file.root
+	for _, n := range wider {
+		match := file.nodes[nodeKey{parent, n.path}]
+		if match == nil || match.untyped() {
 			break
 		}
+		own, parent = append(own, match), match
 	}
 	if len(own) == 0 {
 		return a

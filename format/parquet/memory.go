@@ -91,7 +91,8 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	}
 	total := j.totalNeed(needs)
 	readers := total.inTurn
-	if p.keepReaders = rows > int64(sizes.windowRows) && total.atOnce <= min(total.inTurn*sizes.openReaderFactor, 2*readerAllowance, j.task.MemoryLimit()/2); p.keepReaders {
+	p.keepReaders = rows > int64(sizes.windowRows) && total.atOnce <= min(total.inTurn*sizes.openReaderFactor, 2*readerAllowance, j.task.MemoryLimit()/2)
+	if p.keepReaders {
 		readers = total.atOnce
 	}
 	p.maxItems = j.maxItems()

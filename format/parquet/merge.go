@@ -98,7 +98,8 @@ func (j *job) open(runs [][]format.Input) error {
 			if err != nil {
 				return blame(file.File, err)
 			}
-			if in.declared, last = file.File, in.schema; in.rows > 0 {
+			in.declared, last = file.File, in.schema
+			if in.rows > 0 {
 				opened = append(opened, in)
 			}
 		}

@@ -345,3 +345,28 @@ func TestNoFlippedBitIsMerged(t *testing.T) {
 		}
 	}
 }
+
+// Earlier releases declared no marks, and took any files whose types agreed.
+func TestStoredFilesMergeIfTheirMarksAgreeAndAreOtherwiseNamedWithTheReason(t *testing.T) {
+	tb := newTable("k")
+	tb.mustIngest(t, fileOf(t, withNote[[]byte]{}))
+	unmarked := tb.spec.FormatOptions
+	tb.runs = nil
+	for _, code := range []int{4326, 4326, 3857} {
+		geo := fmt.Sprintf(`{"columns":{"note":{"encoding":"WKB","crs":{"id":{"authority":"EPSG","code":%d}}}}}`, code)
+		tb.spec.FormatOptions = `{"sort_by":["k"]}`
+		tb.mustIngest(t, fileWith(t, []withNote[[]byte]{{}}, pq.KeyValueMetadata("geo", geo)))
+	}
+	tb.spec.FormatOptions = unmarked
+	if _, err := tb.tryMerge(tb.runs[:2]); err != nil {
+		t.Fatal(err)
+	}
+	_, err := tb.tryMerge(tb.runs)
+	bad, ok := errors.AsType[*worker.BadInputError](err)
+	if !ok || bad.Path != tb.runs[2].Files[0].Path || !errors.Is(err, format.ErrUnsupported) || !strings.Contains(err.Error(), "EPSG:3857") {
+		t.Fatal(err)
+	}
+	if rows := strings.Count(tb.scan(t, format.KeyRange{}), "\n"); rows != 3 {
+		t.Fatalf("a scan found %d rows", rows)
+	}
+}

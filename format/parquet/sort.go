@@ -73,7 +73,7 @@ func (s *sorter) sort(depth, key int, spans []span) {
 		s.sortLastColumn(level, least)
 	} else {
 		level.findStretches(least, shift)
-		for words := level.merge(); len(words) > 0; {
+		for words := s.emitUntied(level, level.merge()); len(words) > 0; words = s.emitUntied(level, words) {
 			rank := words[0] >> indexBits
 			level.tied = level.tied[:0]
 			for ; len(words) > 0 && words[0]>>indexBits == rank; words = words[1:] {
@@ -93,6 +93,20 @@ func (s *sorter) emit(rows span) {
 		out[i] = uint16(place + i)
 	}
 	s.order = s.order[len(out):]
+}
+
+// emitUntied emits the first words for as long as no other has their rank, and returns the rest.
+func (s *sorter) emitUntied(level *sortLevel, words []uint64) []uint64 {
+	order, offsets, stretches, i, n := s.order, s.offsets, level.stretches, 0, 0
+	for ; i < len(words) && (i+1 == len(words) || (words[i]^words[i+1])>>indexBits != 0); i++ {
+		rows := stretches[uint16(words[i])]
+		for row := rows.from; row < rows.to; row++ {
+			order[n] = uint16(offsets[rows.buffer]) + row
+			n++
+		}
+	}
+	s.order = order[n:]
+	return words[i:]
 }
 
 // sortLastColumn gives each row a word of its own, whose index is the row's place.

@@ -36,7 +36,8 @@ func union(inputs []*schema) (*schema, error) {
 	var elements []element
 	var leaves []*node
 	root.walk(func(n *node) {
-		if elements = append(elements, n.element); n.isLeaf() {
+		elements = append(elements, n.element)
+		if n.isLeaf() {
 			leaves = append(leaves, n)
 		}
 	})

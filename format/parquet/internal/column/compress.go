@@ -97,7 +97,7 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 		*buffer = encoder.EncodeAll(page, (*buffer)[:0])
 		return *buffer, nil
 	case footer.Snappy:
-		return s2.EncodeSnappyBetter(Resize(buffer, s2.MaxEncodedLen(len(page))), page), nil
+		return s2.EncodeSnappy(Resize(buffer, s2.MaxEncodedLen(len(page))), page), nil
 	case footer.Lz4Raw:
 		n, err := lz4.CompressBlock(page, Resize(buffer, lz4.CompressBlockBound(len(page))), nil)
 		return (*buffer)[:n], err

@@ -1,0 +1,126 @@
+package parquet
+
+import "github.com/quarrystone/tamp/format/parquet/internal/column"
+
+// reorder is nil, except in a test that plants a bug.
+var reorder func(leaf *node, order []uint16) []uint16
+
+// moveColumn moves a column that is not a key through the window's order.
+func (p *pass) moveColumn(c *passColumn, groups []*rowGroup) error {
+	for run := range c.cursors {
+		switch cursor := &c.cursors[run]; {
+		case !p.keepReaders:
+			cursor.reader = &p.readers[run]
+			defer cursor.park()
+		case cursor.reader == nil:
+			cursor.reader = new(column.Reader)
+		}
+	}
+	for _, group := range groups {
+		p.startChunk(c)
+		for i := range group.batches {
+			if err := p.readBatch(c, &group.batches[i]); err != nil {
+				return err
+			}
+			if err := p.moveBatch(c, &group.batches[i]); err != nil {
+				return err
+			}
+		}
+		if err := p.finishChunk(c, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) readBatch(c *passColumn, b *batch) error {
+	p.unsorted.Reset()
+	for _, t := range b.takes {
+		cursor := &c.cursors[t.run]
+		cursor.reader.MaxItems = p.maxItems
+		cursor.reader.Recycle()
+		if err := cursor.read(t.in, &p.unsorted, t.rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveBatch puts p.unsorted in order, and hashes and writes it. Hashing comes after the move, so that the inputs'
+// digests check the move too.
+func (p *pass) moveBatch(c *passColumn, b *batch) error {
+	if p.progress != nil {
+		p.progress()
+	}
+	order, v := p.orders[b.start:b.end], &p.sorted
+	if reorder != nil {
+		order = reorder(c.leaf, order)
+	}
+	switch {
+	case len(b.takes) == 1:
+		v = &p.unsorted
+	case c.leaf.maxRepetition == 0:
+		column.Gather(v, &p.unsorted, &c.leaf.stored, order)
+	default:
+		column.Gather(v, &p.unsorted, &c.leaf.stored, p.orderOfItems(order))
+	}
+	c.add(p.sums[b.start:b.end], v, &p.hashes)
+	if err := p.ctx.Err(); err != nil || p.out == nil {
+		return err
+	}
+	if b.kept < len(order) {
+		v = new(v.FirstRows(b.kept))
+	}
+	return c.writer.Write(v)
+}
+
+// orderOfItems turns an order of rows into one of the items of p.unsorted.
+func (p *pass) orderOfItems(order []uint16) []uint32 {
+	repetitions := p.unsorted.Repetitions
+	starts, row := column.Resize(&p.starts, len(order)+1), 0
+	for i, repetition := range repetitions {
+		starts[row] = uint32(i) // It stays if this item begins a row.
+		row += column.One(repetition == 0)
+	}
+	starts[row] = uint32(len(repetitions))
+	// Rows' lengths cannot be predicted. So each row's first item gets the distance that the row moves, less that of
+	// the row before, and a running sum then gives every item's place with no branch.
+	items := column.Resize(&p.items, len(repetitions))
+	clear(items)
+	var at, distance uint32
+	for _, row := range order {
+		start, end := starts[row], starts[int(row)+1]
+		items[at], distance = start-at-distance, start-at
+		at += end - start
+	}
+	distance = 0
+	for i, step := range items {
+		distance += step
+		items[i] = uint32(i) + distance
+	}
+	return items
+}
+
+// sumDigests adds each row's hash to its group's digest, and to that of the file that it came from.
+func (p *pass) sumDigests(group *rowGroup) {
+	for _, b := range group.batches {
+		hashes, sums := column.Resize(&p.hashes, b.end-b.start), p.sums[b.start:b.end]
+		// If the order named a row twice, another keeps this 0 and its file's digest differs.
+		clear(hashes)
+		for i, place := range p.orders[b.start:b.end] {
+			hashes[place] = mix(sums[i])
+		}
+		for _, t := range b.takes {
+			var digest uint64
+			for _, hash := range hashes[:t.rows] {
+				digest += hash
+			}
+			*t.in.found.ColumnDigest += digest
+			group.digest, hashes = group.digest+digest, hashes[t.rows:]
+		}
+		for _, sum := range sums[b.kept:] {
+			group.digest -= mix(sum)
+			p.dropped, p.droppedDigest = p.dropped+1, p.droppedDigest+mix(sum)
+		}
+	}
+}
