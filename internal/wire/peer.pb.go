@@ -38,7 +38,9 @@ type Forward struct {
 	// How many shards the door reaches.
 	Reach uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Set while the door's member is using its reserve of memory or disk.
-	Shortage      *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// For each format, the longest usual job among the door's offers. Only some Forwards repeat them.
+	UsualJobs     []*UsualJob `protobuf:"bytes,70,rep,name=usual_jobs,json=usualJobs,proto3" json:"usual_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,66 @@ func (x *Forward) GetShortage() *Shortage {
 	return nil
 }
 
+func (x *Forward) GetUsualJobs() []*UsualJob {
+	if x != nil {
+		return x.UsualJobs
+	}
+	return nil
+}
+
+// How long the job in a busy slot of a format usually takes. A shard may have run too few to know.
+type UsualJob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
+	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsualJob) Reset() {
+	*x = UsualJob{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsualJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsualJob) ProtoMessage() {}
+
+func (x *UsualJob) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsualJob.ProtoReflect.Descriptor instead.
+func (*UsualJob) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UsualJob) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *UsualJob) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
+
 // Asks leaders to stop the catalog from growing.
 type Shortage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +204,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +216,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +229,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Shortage) GetReason() string {
@@ -209,7 +271,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +283,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +296,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -316,21 +378,23 @@ type Offer struct {
 	Rate uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Its jobs have lately found slots without a long wait.
 	Prompt bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
-	// The shard's virtual time for the format, in nanoseconds: the tag at which its last job started, and the
+	// The shard's virtual time for the format, in nanoseconds: how far its tables have come, and the
 	// tag at which its next would finish. Doors send a claim where that is lowest.
 	Clock  int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Finish int64 `protobuf:"varint,6,opt,name=finish,proto3" json:"finish,omitempty"`
 	// About how much each further grant adds to finish.
 	Step int64 `protobuf:"varint,7,opt,name=step,proto3" json:"step,omitempty"`
 	// The jobs are only for workers that honour cut keys.
-	NeedsCuts     bool `protobuf:"varint,8,opt,name=needs_cuts,json=needsCuts,proto3" json:"needs_cuts,omitempty"`
+	NeedsCuts bool `protobuf:"varint,8,opt,name=needs_cuts,json=needsCuts,proto3" json:"needs_cuts,omitempty"`
+	// How long the jobs of this shard usually hold a slot, in nanoseconds.
+	UsualJob      int64 `protobuf:"varint,9,opt,name=usual_job,json=usualJob,proto3" json:"usual_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +406,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +419,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Offer) GetFormat() string {
@@ -414,6 +478,13 @@ func (x *Offer) GetNeedsCuts() bool {
 	return false
 }
 
+func (x *Offer) GetUsualJob() int64 {
+	if x != nil {
+		return x.UsualJob
+	}
+	return 0
+}
+
 // What became of one command.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +514,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +526,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +539,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -580,7 +651,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xed\x01\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -589,7 +660,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reach\x18\a \x01(\rR\x05reach\x12/\n" +
-	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\"N\n" +
+	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\x122\n" +
+	"\n" +
+	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\"D\n" +
+	"\bUsualJob\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\tR\x06format\x12 \n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
 	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\x9d\x02\n" +
@@ -604,7 +680,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x14\n" +
-	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xc0\x01\n" +
+	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xdd\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
@@ -614,7 +690,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06finish\x18\x06 \x01(\x03R\x06finish\x12\x12\n" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
-	"needs_cuts\x18\b \x01(\bR\tneedsCuts\"\x91\x04\n" +
+	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x91\x04\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -648,39 +725,41 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Forward)(nil),       // 0: tamp.wire.Forward
-	(*Shortage)(nil),      // 1: tamp.wire.Shortage
-	(*Report)(nil),        // 2: tamp.wire.Report
-	(*Offer)(nil),         // 3: tamp.wire.Offer
-	(*Outcome)(nil),       // 4: tamp.wire.Outcome
-	(*Command)(nil),       // 5: tamp.wire.Command
-	(*v1.Lease)(nil),      // 6: tamp.v1.Lease
-	(*v1.Verdict)(nil),    // 7: tamp.v1.Verdict
-	(*v1.Refusal)(nil),    // 8: tamp.v1.Refusal
-	(*v1.Table)(nil),      // 9: tamp.v1.Table
-	(*v1.Credential)(nil), // 10: tamp.v1.Credential
-	(*ClusterRecord)(nil), // 11: tamp.wire.ClusterRecord
-	(*BackupHold)(nil),    // 12: tamp.wire.BackupHold
+	(*UsualJob)(nil),      // 1: tamp.wire.UsualJob
+	(*Shortage)(nil),      // 2: tamp.wire.Shortage
+	(*Report)(nil),        // 3: tamp.wire.Report
+	(*Offer)(nil),         // 4: tamp.wire.Offer
+	(*Outcome)(nil),       // 5: tamp.wire.Outcome
+	(*Command)(nil),       // 6: tamp.wire.Command
+	(*v1.Lease)(nil),      // 7: tamp.v1.Lease
+	(*v1.Verdict)(nil),    // 8: tamp.v1.Verdict
+	(*v1.Refusal)(nil),    // 9: tamp.v1.Refusal
+	(*v1.Table)(nil),      // 10: tamp.v1.Table
+	(*v1.Credential)(nil), // 11: tamp.v1.Credential
+	(*ClusterRecord)(nil), // 12: tamp.wire.ClusterRecord
+	(*BackupHold)(nil),    // 13: tamp.wire.BackupHold
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	5,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
-	1,  // 1: tamp.wire.Forward.shortage:type_name -> tamp.wire.Shortage
-	4,  // 2: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
-	3,  // 3: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
-	6,  // 4: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
-	7,  // 5: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
-	8,  // 6: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
-	9,  // 7: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	10, // 8: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	11, // 9: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
-	12, // 10: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
+	2,  // 1: tamp.wire.Forward.shortage:type_name -> tamp.wire.Shortage
+	1,  // 2: tamp.wire.Forward.usual_jobs:type_name -> tamp.wire.UsualJob
+	5,  // 3: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
+	4,  // 4: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
+	7,  // 5: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
+	8,  // 6: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
+	9,  // 7: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
+	10, // 8: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
+	11, // 9: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
+	13, // 11: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -696,7 +775,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,6 +148,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	fade := min(1, math.Exp(-float64(now-before)/float64(rateMemory)))
 	for _, f := range d.formats {
 		f.recent *= fade
+		f.queue.now = now
 	}
 	d.scanStep()
 	d.wakeCells()
@@ -183,7 +184,7 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 		name := of.Spec().GetFormat()
 		i, found := d.findFormat(name)
 		if !found {
-			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(), cutterSeen: d.now})
+			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(d.now), cutterSeen: d.now})
 		}
 		t = &table{Table: of, format: d.formats[i], cells: newCells(), waitingJobs: newWaitingJobs()}
 		d.tables[of.ID()] = t
@@ -207,7 +208,8 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 				Format: f.name, Jobs: uint32(min(max(1, f.ready.chances()+f.tentative), 1<<30)),
 				Rate: uint32(f.recent / rateMemory.Seconds()), Prompt: d.now >= f.behindUntil,
 				Clock: int64(f.queue.clock + f.offset), Finish: int64(t.finish + f.offset),
-				Step: int64(t.weighed(t.expect(t.usualBytes))) / int64(f.queue.Len()),
+				UsualJob: int64(f.queue.usualTime),
+				Step:     int64(t.weighed(t.expect(t.usualBytes))) / int64(f.queue.Len()),
 			})
 		} else if n := len(f.forCutters); n > 0 {
 			clock := int64(f.queue.clock + f.offset)

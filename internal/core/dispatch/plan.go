@@ -140,9 +140,9 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 func (d *Dispatcher) account(c *choice, claim *wire.Claim, batch int) {
 	t, f := c.table, c.table.format
 	if claim.GetClockFormat() == f.name && claim.GetPoll().GetTables() == "" {
-		f.offset = max(f.offset, time.Duration(claim.GetClock())-t.finish)
+		f.offset = max(f.offset, time.Duration(claim.GetClock())-f.queue.usualJob()-t.finish)
 	}
-	f.queue.setClock(claim.GetPoll().GetTables(), t.tag)
+	f.queue.setClock(claim.GetPoll().GetTables(), t.tag-t.weighed(t.expected))
 	t.charge(min(c.bytes(), 2*t.Spec().GetPolicy().GetFullRunBytes()))
 	t.grants++
 	t.unsettled++

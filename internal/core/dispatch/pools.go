@@ -42,14 +42,15 @@ func (q *queue) clockFor(t *table) time.Duration {
 	return clock
 }
 
-// setClock notes the tag at which a job starts, for the workers with some prefix.
+// setClock notes how far a table that starts a job has come, for the workers with some prefix. A clock never goes
+// back, or each idle table that joined behind it would give the next more credit.
 func (q *queue) setClock(prefix string, tag time.Duration) {
 	if prefix == "" {
-		q.clock = tag
+		q.clock = max(q.clock, tag)
 		return
 	}
 	if i := slices.IndexFunc(q.pools, func(p pool) bool { return p.tables == prefix }); i >= 0 {
-		q.pools[i].clock = tag
+		q.pools[i].clock = max(q.pools[i].clock, tag)
 		return
 	}
 	q.pools = append(q.pools[max(0, len(q.pools)+1-maxPools):], pool{prefix, tag})

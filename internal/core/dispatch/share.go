@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // Tables share slots by time, as in weighted fair queueing. A grant adds the job's expected duration, over
@@ -33,6 +34,10 @@ type share struct {
 	// The table's index in the queue, plus one. It is 0 for a table that is not queued.
 	slot int
 
+	// When it joined the queue, and the most jobs that it has had ready for each second since then.
+	joinedAt  time.Duration
+	eagerness float64
+
 	// Moving averages over the attempts that committed. They are 0 before the first.
 	usualTime  time.Duration
 	usualBytes uint64
@@ -45,24 +50,31 @@ type share struct {
 type queue struct {
 	indexedHeap[*table]
 	tickets uint64
-	// The tag at which the last job started. A table that was idle joins here, so it saves up no credit.
+	// The highest tag from which a job has started, not counting the guesses for jobs that were still running.
+	// A table that was idle joins near here, so it saves up little credit.
 	clock time.Duration
-	// How long the job in a busy slot usually takes: an average that is weighted by length. See nextCharge.
-	usualTime time.Duration
-	pools     []pool
+	// How long the job in a busy slot usually takes: an average that is weighted by length. The second is the
+	// longest such average of any shard. See nextCharge.
+	usualTime, usualElsewhere time.Duration
+	now                       time.Duration
+	pools                     []pool
 }
 
-func newQueue() queue {
-	return queue{indexedHeap: indexedHeap[*table]{
+func newQueue(now time.Duration) queue {
+	return queue{now: now, indexedHeap: indexedHeap[*table]{
 		less: func(a, b *table) bool { return a.finish < b.finish || (a.finish == b.finish && a.ticket < b.ticket) },
 		slot: func(t *table) *int { return &t.slot },
 	}}
 }
 
+func (q *queue) usualJob() time.Duration { return max(q.usualTime, q.usualElsewhere) }
+
 // enqueue gives a table that may have work a place in its format's queue.
 func (t *table) enqueue() {
 	if t.slot == 0 {
-		t.tag = max(t.tag, t.format.queue.clockFor(t))
+		q := &t.format.queue
+		// The job that set the clock may have started as much as its own length ahead of its turn.
+		t.tag, t.joinedAt, t.eagerness = max(t.tag, q.clockFor(t)-q.usualJob()), q.now, 1
 		t.takePlace()
 	}
 }
@@ -82,14 +94,24 @@ func (t *table) takePlace() {
 }
 
 // nextCharge is what the table's next job is likely to add to its tag. Without a job of its own to go by, it takes the
-// format's usual one, but less the less work the table has. So a live table that is new to this leader is not
-// left behind all the backfills that are new too.
+// format's usual one, but less of that the more slowly its work has come. So a live table that is new to this leader
+// is not left behind all the backfills that are new too.
 func (t *table) nextCharge() time.Duration {
 	if t.usualTime != 0 {
 		return t.weighed(t.usualTime)
 	}
-	guess := t.weighed(t.format.queue.usualTime)
-	return guess - guess/time.Duration(max(1, t.ready.chances()))
+	q := &t.format.queue
+	t.eagerness = max(t.eagerness, float64(t.ready.chances())/(1+(q.now-t.joinedAt).Seconds()))
+	return time.Duration(float64(t.weighed(q.usualJob())) * (1 - 1/t.eagerness))
+}
+
+// HearUsualJobs takes a door's news of how long jobs take in all the shards.
+func (d *Dispatcher) HearUsualJobs(jobs []*wire.UsualJob) {
+	for _, usual := range jobs {
+		if i, found := d.findFormat(usual.GetFormat()); found {
+			d.formats[i].queue.usualElsewhere = time.Duration(usual.GetNanoseconds())
+		}
+	}
 }
 
 // next returns the table of a pool that is next to be served, or nil. It moves back those whose place rests on a

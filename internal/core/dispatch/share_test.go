@@ -153,3 +153,27 @@ func TestALiveTableIsNotStarvedByManyThatStartToBackfill(t *testing.T) {
 		t.Errorf("the live table reached %d runs", deepest)
 	}
 }
+
+func TestTablesThatWereIdleSaveUpNoCredit(t *testing.T) {
+	names, takes := []string{"t"}, map[string]time.Duration{"t": time.Second}
+	for i := range 50 {
+		names = append(names, fmt.Sprint("idle", i))
+		takes[names[i+1]] = time.Second
+	}
+	r := newRig(t, nil, names...)
+	for window := range int64(1000) {
+		r.ingest("t", window, ones(10)...)
+	}
+	r.work(4, 100*time.Second, takes)
+	// One after another, each has a single job. Then the last begins a backfill.
+	for _, name := range names[1:] {
+		r.ingest(name, 0, ones(10)...)
+		r.merge(r.start())
+	}
+	for window := range int64(1000) {
+		r.ingest(names[50], window, ones(10)...)
+	}
+	if done := r.work(4, 30*time.Second, takes); done["t"] < 50 {
+		t.Errorf("of two equal tables, the one that was always busy finished %d jobs, and the other %d", done["t"], done[names[50]])
+	}
+}

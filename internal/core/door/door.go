@@ -152,6 +152,7 @@ func (d *Door) Tick(now time.Duration) {
 	d.sweptAt = now
 	d.expirePolls()
 	d.forgetWorkers()
+	d.shareUsualJobs()
 	for _, l := range d.links {
 		d.sweep(l)
 	}

@@ -29,6 +29,7 @@ type link struct {
 	lag            time.Duration // Of the leader's ticks.
 	reports, gaps  uint64        // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
+	usualJobs      []*wire.UsualJob // For the next Forward.
 	epoch          uint64
 	bestReach      uint32
 	claims         map[string]int // Without an outcome yet, by the format of the offer that each was made for.
@@ -210,6 +211,7 @@ func (d *Door) flush(l *link) {
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
 			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
 		}
+		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
 			if o.queued = false; !o.answered {

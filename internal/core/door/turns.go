@@ -86,6 +86,26 @@ func (d *Door) latestClock(format string) (clock int64) {
 	return clock
 }
 
+// shareUsualJobs tells the shards that have work how long jobs take in the others. A shard that has yet to finish
+// one would otherwise offer its jobs as if they took no time.
+func (d *Door) shareUsualJobs() {
+	var longest []*wire.UsualJob
+	for _, l := range d.links {
+		for _, o := range l.offers {
+			i := slices.IndexFunc(longest, func(u *wire.UsualJob) bool { return u.GetFormat() == o.GetFormat() })
+			if i < 0 {
+				i, longest = len(longest), append(longest, &wire.UsualJob{Format: o.GetFormat()})
+			}
+			longest[i].Nanoseconds = max(longest[i].Nanoseconds, o.GetUsualJob())
+		}
+	}
+	for _, l := range d.links {
+		if len(l.offers) > 0 {
+			l.usualJobs = longest
+		}
+	}
+}
+
 // commandAt returns a waiter's claim with a clock. An earlier claim may still be on its way, so this is a copy.
 func (w *waiter) commandAt(format string, clock int64) *wire.Command {
 	if clock == 0 {

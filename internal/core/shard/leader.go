@@ -81,6 +81,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 	if link == nil {
 		return
 	}
+	l.dispatcher.HearUsualJobs(f.GetUsualJobs())
 	for i, cmd := range f.GetCommands() {
 		r := request{requestID: requestID{f.GetDoor(), f.GetIds()[i]}, link: link, command: cmd}
 		if _, resent := l.pending[r.requestID]; resent {

@@ -25,7 +25,7 @@ var policy = scenario{
 	name:      "policy",
 	about:     "Streams of real files that test the choice of merges: write, space and read amplification, and the sharing of slots.",
 	realFiles: true,
-	defaults:  func(c *config) { c.tables, c.deleteDelay, c.shards = 1, time.Second, 3 },
+	defaults:  func(c *config) { c.tables, c.deleteDelay = 1, time.Second },
 	flags: func(c *config, f *flag.FlagSet) {
 		p := &c.policy
 		f.StringVar(&p.streams, "streams", "", "`names` of the streams to play, separated by commas (default: all)")
