@@ -20,7 +20,7 @@ One archived object in each did the same, since a refused read was taken for an 
 
 A claim that passes over such a table is told so, and its door offers that shard's jobs to other sessions for 100 ms. Otherwise the door would
 ask again at once, for ever, and never reach the other shards. An attempt that fails is also charged at least a second of its table's
-share of slots, which puts failing tables behind sound ones.
+[share of slots](sharing-slots-by-time.md), which puts failing tables behind sound ones.
 
 ## Who is at fault
 

@@ -1,5 +1,7 @@
 # Which runs to merge
 
+**Overturned** by [numbered tiers, and merges in parts](choosing-merges.md).
+
 **Problem.** The planner must pick adjacent runs "of similar size" while looking at a bounded
 neighbourhood, since cost per job may not grow with the cell. A poor rule either rewrites the same
 bytes again and again, or leaves so many runs that reads slow down.

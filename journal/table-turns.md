@@ -1,5 +1,7 @@
 # Tables take turns
 
+**Partly overturned.** Tables still take turns in the batcher, but [share slots by time](sharing-slots-by-time.md).
+
 **Problem.** 10,000 results for one table must not hold up the others, and its backlog must not take every worker.
 
 Commit `eb6d945` has the losers behind `TRADEOFF`. The method is that of [group commit](group-commit.md#measured-against-the-alternatives):
