@@ -13,8 +13,8 @@ import (
 // A caller waits this long for a shard to load before it is told to try another node.
 const loadPatience = time.Second
 
-// Read runs f on a catalog that includes everything acknowledged before the call. It runs on the
-// shard's goroutine, so it should take an image and leave. It never runs after Read has returned.
+// Read runs f on a catalog that includes everything acknowledged before the call. It runs in the
+// shard's turn, so it should take an image and leave. It never runs after Read has returned.
 func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
 	h, err := n.hosting(shard)
 	if err != nil {
@@ -52,7 +52,7 @@ func (n *Node) hosting(shard uint32) (*shardHost, error) {
 	return nil, ErrNotHosted
 }
 
-// A call is settled by whoever claims it first: the shard's goroutine, or a caller that gives up.
+// A call is settled by whoever claims it first: the shard, or a caller that gives up.
 type call struct {
 	claimed atomic.Bool
 	done    chan error
@@ -60,7 +60,7 @@ type call struct {
 
 func (c *call) claim() bool { return c.claimed.CompareAndSwap(false, true) }
 
-// call runs f on the shard's goroutine. If it returns an error, f has not run and never will.
+// call runs f in the shard's turn. If it returns an error, f has not run and never will.
 func (h *shardHost) call(ctx context.Context, f event) error {
 	return h.await(ctx, func(now time.Duration, c *call) {
 		if c.claim() {

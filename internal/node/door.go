@@ -94,11 +94,11 @@ type Session struct {
 	host *doorHost
 	// At most one ping waits in the mailbox.
 	pinged atomic.Bool
-	// Only the door's goroutine uses it. It is nil once closed.
+	// Only the door's turns use it. It is nil once closed.
 	session *door.Session
 }
 
-// OpenSession opens a session. Its outcomes go to deliver, which runs on the door's goroutine and must not block.
+// OpenSession opens a session. Its outcomes go to deliver, which runs in the door's turn and must not block.
 func (n *Node) OpenSession(nonce, owner uint64, deliver func(outcomes []*wire.Outcome, elsewhere bool)) (*Session, error) {
 	m, err := n.running()
 	if err != nil {

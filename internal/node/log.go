@@ -27,6 +27,8 @@ type logHost struct {
 
 	// writingSince is the node's time when the write under way began, or 0.
 	writingSince atomic.Int64
+	// nextSnapshot is the log's LargestShard as of the last write.
+	nextSnapshot atomic.Uint64
 }
 
 // runReplicas reads the log, starts the shards, and then writes the log until the node stops.
@@ -131,6 +133,7 @@ func (h *logHost) write(writes []logstore.Write) error {
 	if err := h.log.Write(writes...); err != nil {
 		return err
 	}
+	h.nextSnapshot.Store(h.log.LargestShard())
 	h.member.scheduler.together(func(b batch) {
 		for _, w := range writes {
 			s := h.member.shards[w.Shard]

@@ -35,10 +35,11 @@ func memoryGauge(used, limit uint64) gauge {
 	return gauge{name: "memory", used: used, warn: limit / 10 * 3, large: limit / 10 * 4, allTables: limit / 2}
 }
 
-// diskGauge keeps room for new snapshots, which are about as large as the catalog is in memory, and for the log between them.
-func diskGauge(size, free, catalogBytes uint64) gauge {
-	reserve := min(catalogBytes+min(size/8, 1<<30), size/4)
-	return gauge{name: "disk", used: size - free, warn: size - 3*reserve, large: size - reserve*3/2, allTables: size - reserve}
+// diskGauge counts the next snapshot as used, since it is written before the old one and its log can go.
+// The reserve is for what is logged meanwhile.
+func diskGauge(size, free, nextSnapshot uint64) gauge {
+	reserve := min(size/4, 1<<30)
+	return gauge{name: "disk", used: size - free + nextSnapshot, warn: size - 3*reserve, large: size - reserve*3/2, allTables: size - reserve}
 }
 
 // reserves is one reading of the gauges. It never changes.
@@ -81,7 +82,7 @@ func (n *Node) keepReserves(m *member) {
 	defer ticker.Stop()
 	for last := (&reserves{}); ; {
 		memory := memoryGauge(readMetric("/gc/heap/live:bytes"), memoryLimit)
-		r := judgeReserves(append(n.diskGauges(memory.used), memory), m.files())
+		r := judgeReserves(append(n.diskGauges(m.log.nextSnapshot.Load()), memory), m.files())
 		n.reserves.Store(r)
 		if r.shortage != nil || last.shortage != nil {
 			m.door.mailbox.post(func(time.Duration) { m.door.door.SetShortage(r.shortage) })
@@ -104,13 +105,13 @@ func (n *Node) keepReserves(m *member) {
 }
 
 // diskGauges is empty if the file system does not give its size.
-func (n *Node) diskGauges(catalogBytes uint64) []gauge {
+func (n *Node) diskGauges(nextSnapshot uint64) []gauge {
 	var fs syscall.Statfs_t
 	if err := syscall.Statfs(n.cfg.DataDir, &fs); err != nil || fs.Blocks == 0 {
 		return nil
 	}
 	block := uint64(fs.Bsize)
-	return []gauge{diskGauge(fs.Blocks*block, fs.Bavail*block, catalogBytes)}
+	return []gauge{diskGauge(fs.Blocks*block, fs.Bavail*block, nextSnapshot)}
 }
 
 // files returns the number of live files in the member's replicas.

@@ -222,4 +222,7 @@ func TestTheShardsWithTheLongestTailsSaveSnapshotsOnceTheNodeIsOverItsBudget(t *
 	if due, err := log.Tidy(false); err != nil || !slices.Equal(due, []uint32{1}) {
 		t.Errorf("over the budget: %v, %v", due, err)
 	}
+	if got := log.LargestShard(); got != 5*smallLog.SegmentBytes+entryOverhead {
+		t.Errorf("the largest shard has %d bytes", got)
+	}
 }

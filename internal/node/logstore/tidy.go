@@ -121,3 +121,13 @@ func (l *Log) removeFilesBeyond(allowed int) error {
 	}
 	return nil
 }
+
+// LargestShard returns the most bytes that one shard has in its snapshot and its entries. Its next snapshot takes about that at most.
+func (l *Log) LargestShard() (bytes uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.shards {
+		bytes = max(bytes, l.shards[i].state.GetSnapshot().GetBytes()+l.shards[i].bytes)
+	}
+	return bytes
+}
