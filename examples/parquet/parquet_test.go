@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/cli"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -155,7 +156,8 @@ func (r *rig) awaitProgress() {
 	r.await("appends and snapshots", func() bool { return r.added.Load() >= added+10 && r.checked.Load() >= checked+2 })
 }
 
-// awaitCollection waits until merging has caught up and the bucket holds exactly the live files, and counts them.
+// awaitCollection waits until merging has caught up and the bucket holds exactly the live files,
+// beside the cluster's own records. It counts them.
 func (r *rig) awaitCollection(config *tampv1.Store) int {
 	store, err := s3store.Open(config, s3store.WithKeys(storetest.AccessKey, storetest.SecretKey))
 	r.must(err)
@@ -173,7 +175,9 @@ func (r *rig) awaitCollection(config *tampv1.Store) int {
 			}
 		}
 		for _, object := range objects {
-			stored = append(stored, object.Path)
+			if !stamp.IsRecord("tamp", object.Path) {
+				stored = append(stored, object.Path)
+			}
 		}
 		slices.Sort(live)
 		return listing.Table.Jobs == 0 && slices.Equal(live, stored)
