@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"

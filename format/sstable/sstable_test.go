@@ -140,8 +140,9 @@ func (e *engine) churn(t *testing.T, random *rand.Rand) {
 		for i := range 1500 {
 			key := fmt.Appendf(nil, "%0*d", random.IntN(4)*random.IntN(60), random.IntN(300))
 			switch choice := random.IntN(20); {
-			// Pebble's writer panics if a block ends with the empty key, so tiny blocks get none.
-			case choice == 0 && e.options.Levels[0].BlockSize > 1000:
+			// Pebble's writer panics if a block ends with the empty key, and with the race detector if a
+			// block of columns begins with it.
+			case choice == 0 && e.options.Levels[0].BlockSize > 1000 && e.FormatMajorVersion() < pebble.FormatColumnarBlocks:
 				key = []byte{}
 				fallthrough
 			case choice < 16:
