@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/quarrystone/tamp/format"
@@ -31,6 +34,9 @@ func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 	}
 	return nil, fmt.Errorf("the format of table %q is %q, and only %q are built in, so it needs your own writers, readers and workers", table.Name, table.Format, names)
 }
+
+// programBytes is about what a worker needs beside its jobs.
+const programBytes = 32 << 20
 
 type workerCmd struct {
 	clusterFlag
@@ -75,6 +81,10 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return usageError{err}
 	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
+	if c.Memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		// Otherwise garbage could grow as large as the budget again before it is collected.
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(min(c.Memory+c.Memory/4, math.MaxInt64/2)) + programBytes))
+	}
 	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before FitWorker changes it.
 	defer procs.FitWorker(slots)()
 	logger := c.logger(out)
