@@ -78,7 +78,7 @@ func (r *rangeReader) request(try context.Context, p []byte) (int, error) {
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(r.ctx)
 	defer context.AfterFunc(try, r.cancel)()
-	answer, err := r.store.open(ctx, request{method: http.MethodGet, path: r.path, header: http.Header{"Range": {wanted}}})
+	answer, err := r.store.open(ctx, request{method: http.MethodGet, path: r.path, header: http.Header{"Range": {wanted}}}) //nolint:bodyclose // endRequest closes it.
 	if err != nil {
 		r.cancel()
 		switch refusal := refusalIn(err); {

@@ -38,7 +38,7 @@ type request struct {
 
 // send makes one try. It calls read, which may be nil, only for an answer that reports success, and returns any other as an *s3Error.
 func (s *Store) send(ctx context.Context, r request, read func(*http.Response) error) error {
-	answer, err := s.open(ctx, r)
+	answer, err := s.open(ctx, r) //nolint:bodyclose // finishAnswer closes it.
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -33,7 +30,7 @@ type backend struct {
 	// staged counts the files that the front has made.
 	staged atomic.Uint64
 	// These bound the threads that wait for the disk.
-	syncing, listing, reading, writing chan struct{}
+	syncing, listing, reading, writing, deleting chan struct{}
 	// completing, by the hash of an upload's id, lets one call at a time complete it.
 	completing [1024]sync.Mutex
 	seed       maphash.Seed
@@ -42,15 +39,16 @@ type backend struct {
 // openBackend finishes what a crash interrupted. It also changes the working directory to dir.
 func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	b := &backend{
-		bucket:  bucket,
-		folders: newFolders(),
-		changes: changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
-		sync:    synced,
-		syncing: make(chan struct{}, maxDiskCalls),
-		listing: make(chan struct{}, maxDiskCalls),
-		reading: make(chan struct{}, maxDiskCalls),
-		writing: make(chan struct{}, maxDiskCalls),
-		seed:    maphash.MakeSeed(),
+		bucket:   bucket,
+		folders:  newFolders(),
+		changes:  changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
+		sync:     synced,
+		syncing:  make(chan struct{}, maxDiskCalls),
+		listing:  make(chan struct{}, maxDiskCalls),
+		reading:  make(chan struct{}, maxDiskCalls),
+		writing:  make(chan struct{}, maxDiskCalls),
+		deleting: make(chan struct{}, maxDiskCalls),
+		seed:     maphash.MakeSeed(),
 	}
 	var err error
 	b.Posix, err = posix.New(dir, attributes{sync: b.syncStaged}, posix.PosixOpts{
@@ -151,75 +149,6 @@ func syncPath(path string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-// DeleteObject does not sync the folder: an object that comes back after a power cut is an orphan, and is swept again.
-func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	if in.IfMatch != nil || in.IfMatchSize != nil || in.IfMatchLastModifiedTime != nil {
-		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
-	}
-	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
-		return nil, err
-	}
-	path, recorded, err := b.remove(in.Bucket, in.Key)
-	if err != nil {
-		return nil, err
-	}
-	b.folders.prune(path)
-	b.settle(recorded)
-	return &s3.DeleteObjectOutput{}, nil
-}
-
-func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (result s3response.DeleteResult, err error) {
-	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
-		return result, err
-	}
-	lastInFolder, anyRecorded := map[string]string{}, false
-	for _, object := range in.Delete.Objects {
-		path, recorded, err := b.remove(in.Bucket, object.Key)
-		if err != nil {
-			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
-			continue
-		}
-		lastInFolder[filepath.Dir(path)], anyRecorded = path, anyRecorded || recorded
-		result.Deleted = append(result.Deleted, types.DeletedObject{Key: object.Key})
-	}
-	for _, path := range lastInFolder {
-		b.folders.prune(path)
-	}
-	b.settle(anyRecorded)
-	return result, nil
-}
-
-// remove deletes an object, and reports whether that queued a record in the journal.
-func (b *backend) remove(bucket, key *string) (path string, recorded bool, err error) {
-	if path, err = objectPath(bucket, key); err != nil {
-		return "", false, err
-	}
-	b.changes.begin(path)
-	defer b.changes.end(path)
-	err = unlink(path)
-	return path, err == nil && b.journal != nil && b.journal.deleted(path), err
-}
-
-// settle waits for the records of deletes, so that a restart does not bring the objects back. If the journal cannot
-// take them the deletes still succeed, or a full disk could never be emptied.
-func (b *backend) settle(recorded bool) {
-	if recorded {
-		_ = b.journal.flush()
-	}
-}
-
-// unlink removes an object and leaves its folder. As in S3, removing what is no object succeeds.
-func unlink(path string) error {
-	err := syscall.Unlink(path)
-	if err == nil {
-		return nil
-	}
-	if info, statErr := os.Lstat(path); gone(statErr) || statErr == nil && info.IsDir() {
-		return nil
-	}
-	return err
 }
 
 // objectPath refuses keys that are not plain paths, such as "a/", "a//b" and "../a". A file system

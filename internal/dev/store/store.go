@@ -37,7 +37,8 @@ const (
 	maxRequests    = 8192
 	maxConnections = 65536
 	// Each call into the file system holds a thread.
-	maxDiskCalls = 128
+	maxDiskCalls     = 128
+	deletesPerThread = 125
 )
 
 // Config describes one store.

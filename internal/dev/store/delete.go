@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+)
+
+// DeleteObject does not sync the folder: an object that comes back after a power cut is an orphan, and is swept again.
+func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	if in.IfMatch != nil || in.IfMatchSize != nil || in.IfMatchLastModifiedTime != nil {
+		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
+		return nil, err
+	}
+	path, recorded, err := b.remove(in.Bucket, in.Key)
+	if err != nil {
+		return nil, err
+	}
+	b.folders.prune(path)
+	b.settle(recorded)
+	return &s3.DeleteObjectOutput{}, nil
+}
+
+func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (result s3response.DeleteResult, err error) {
+	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
+		return result, err
+	}
+	type removal struct {
+		path     string
+		recorded bool
+		err      error
+	}
+	objects := in.Delete.Objects
+	removals := make([]removal, len(objects))
+	// An unlink may wait for the disk. With a thread for each share of a batch, whoever has the most to delete gets the most done.
+	var threads sync.WaitGroup
+	for first := 0; first < len(objects); first += deletesPerThread {
+		threads.Go(func() {
+			b.deleting <- struct{}{}
+			defer func() { <-b.deleting }()
+			for i := first; i < min(first+deletesPerThread, len(objects)); i++ {
+				r := &removals[i]
+				r.path, r.recorded, r.err = b.remove(in.Bucket, objects[i].Key)
+			}
+		})
+	}
+	threads.Wait()
+
+	lastInFolder, recorded := map[string]string{}, false
+	for i, r := range removals {
+		if r.err != nil {
+			result.Error = append(result.Error, s3err.ObjectDeleteError(objects[i].Key, objects[i].VersionId, r.err))
+			continue
+		}
+		lastInFolder[filepath.Dir(r.path)], recorded = r.path, recorded || r.recorded
+		result.Deleted = append(result.Deleted, types.DeletedObject{Key: objects[i].Key})
+	}
+	for _, path := range lastInFolder {
+		b.folders.prune(path)
+	}
+	b.settle(recorded)
+	return result, nil
+}
+
+// remove deletes an object, and reports whether that queued a record in the journal.
+func (b *backend) remove(bucket, key *string) (path string, recorded bool, err error) {
+	if path, err = objectPath(bucket, key); err != nil {
+		return "", false, err
+	}
+	b.changes.begin(path)
+	defer b.changes.end(path)
+	err = unlink(path)
+	return path, err == nil && b.journal != nil && b.journal.deleted(path), err
+}
+
+// settle waits for the records of deletes, so that a restart does not bring the objects back. If the journal cannot
+// take them the deletes still succeed, or a full disk could never be emptied.
+func (b *backend) settle(recorded bool) {
+	if recorded {
+		_ = b.journal.flush()
+	}
+}
+
+// unlink removes an object and leaves its folder. As in S3, removing what is no object succeeds.
+func unlink(path string) error {
+	err := syscall.Unlink(path)
+	if err == nil {
+		return nil
+	}
+	if info, statErr := os.Lstat(path); gone(statErr) || statErr == nil && info.IsDir() {
+		return nil
+	}
+	return err
+}
