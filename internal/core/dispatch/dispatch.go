@@ -25,7 +25,8 @@ import (
 
 const (
 	// A search for work stops after this many looks that came to nothing, so that the step loop goes on.
-	maxMisses = 2048
+	// A commit waits for several steps, so each must stay near a millisecond.
+	maxMisses = 256
 	// A claim passes over at most this many tables whose jobs are not for its worker.
 	maxPassed = 1024
 	// Doors steer by an offer's rate, so it must show a change within a few entries.

@@ -10,6 +10,8 @@ import (
 // A table with this many merges in parts starts no new job that is larger than one of them which has a part waiting.
 const maxOpenMerges = 16
 
+const missesForEachGrant = 4
+
 // A taker is the worker that a job is sought for.
 type taker struct {
 	cuts    bool
@@ -144,6 +146,8 @@ func (d *Dispatcher) account(c *choice, claim *wire.Claim, batch int) {
 	}
 	f.queue.setClock(claim.GetPoll().GetTables(), t.tag-t.weighed(t.expected))
 	t.charge(min(c.bytes(), 2*t.Spec().GetPolicy().GetFullRunBytes()))
+	// Each job leaves a few looks behind that find nothing, and a large batch of claims must not run out of them.
+	d.misses -= missesForEachGrant
 	t.grants++
 	t.unsettled++
 	f.tentative++

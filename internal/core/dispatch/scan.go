@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// One step of the loop reads this many runs, which takes a few milliseconds at most.
-	scanStepRuns = 2048
+	// One step of the loop reads this many runs, which takes under a millisecond.
+	scanStepRuns = 256
 	// Tables take turns of this many, so that a huge one keeps no other waiting.
-	scanTurnRuns = 1024
+	scanTurnRuns = 128
 )
 
 // A scan derives hints and timers from a table's runs, a few at a time. What changes meanwhile is reported by the
