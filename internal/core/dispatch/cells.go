@@ -118,18 +118,18 @@ func (t *table) addCell(key catalog.Cell) *cell {
 	return c
 }
 
-// findCell returns a cell that has runs. If nothing was known of it, it may have tombstones of any age.
-func (t *table) findCell(key catalog.Cell) *cell {
-	c := t.known[key]
-	if c == nil {
-		newest, _ := t.Newest(key)
-		c = t.addCell(key)
-		c.nextNumber, c.arrivedMs = newest.Last+1, newest.ArrivedMs
-		if t.NewestWins() {
-			c.tombstoneMs = longAgoMs
-		}
+// findCell returns a cell that has runs, and whether it was known. If not, it may have tombstones of any age.
+func (t *table) findCell(key catalog.Cell) (c *cell, known bool) {
+	if c = t.known[key]; c != nil {
+		return c, true
 	}
-	return c
+	newest, _ := t.Newest(key)
+	c = t.addCell(key)
+	c.nextNumber, c.arrivedMs = newest.Last+1, newest.ArrivedMs
+	if t.NewestWins() {
+		c.tombstoneMs = longAgoMs
+	}
+	return c, false
 }
 
 // Ingested implements catalog.Observer.
@@ -179,7 +179,7 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 		}
 		return
 	}
-	c := t.findCell(s.Cell)
+	c, _ := t.findCell(s.Cell)
 	c.spaceUntried, c.quietUntried = true, true
 	d.makeReady(t, c)
 	// If no run is left in the span, its neighbours stand for the blocks that it was in.

@@ -103,6 +103,7 @@ type table struct {
 	tentative catalog.Positions
 	unsettled int // Its share of its format's tentative grants.
 	timerSlot int
+	fanIn     uint32 // That of its cells' hints.
 	// How many jobs it has been given, which decides where it looks for the next.
 	grants int
 }
@@ -187,7 +188,7 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 		if !found {
 			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(d.now), cutterSeen: d.now})
 		}
-		t = &table{Table: of, format: d.formats[i], cells: newCells(), waitingJobs: newWaitingJobs()}
+		t = &table{Table: of, format: d.formats[i], cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waitingJobs: newWaitingJobs()}
 		d.tables[of.ID()] = t
 	}
 	return t

@@ -129,3 +129,14 @@ func TestReadyWorkCountsJobsAndNotRuns(t *testing.T) {
 		t.Errorf("%d jobs are ready once 101 cells are quiet", jobs)
 	}
 }
+
+func TestAChangeOfPolicyCountsNoWorkTwice(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(30)...)
+	r.alterNow(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{Weight: 2}, Merge: &tampv1.Cells{}})
+	r.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{}})
+	r.SetTime(r.now)
+	if ready := r.formats[0].ready; ready.blocks != 3 || ready.blockBytes != 30 {
+		t.Errorf("three blocks count as %+v", ready)
+	}
+}

@@ -87,7 +87,8 @@ func (m *modelRun) step() {
 	case n < 96:
 		m.reload()
 	case n < 97:
-		m.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{}})
+		m.alterNow(oneOf(random, &tampv1.AlterTableRequest{Merge: &tampv1.Cells{}},
+			&tampv1.AlterTableRequest{Policy: &tampv1.Policy{FanIn: oneOf[uint32](random, 0, 3), QuietMs: oneOf[uint64](random, 1000, 5000)}}))
 	case n < 99 && len(m.list()) > 0:
 		m.badPath = oneOf(random, oneOf(random, m.list()...).GetFiles()...).GetPath()
 	case random.IntN(4) == 0:

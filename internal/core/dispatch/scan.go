@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,6 +26,7 @@ type scan struct {
 	lastCell   catalog.Cell
 	lastNumber uint64
 	lastBytes  uint64
+	cell       *cell
 }
 
 func onlyCell(c catalog.Cell) *tampv1.Cells {
@@ -57,24 +59,32 @@ func newScan(t *catalog.Table, cells *tampv1.Cells) *scan {
 // Forced implements catalog.Observer.
 func (d *Dispatcher) Forced(t *catalog.Table, cells *tampv1.Cells) { d.startScan(t, cells) }
 
-// TableChanged implements catalog.Observer. It forgets the table's work, and starts to derive it afresh.
-// The catalog goes on to report each of its waiting jobs.
+// TableChanged implements catalog.Observer. It starts to derive the table's work afresh. The catalog goes on to
+// report each of its waiting jobs.
 func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	d.scans = slices.DeleteFunc(d.scans, func(s *scan) bool { return s.table == of })
-	if t := d.tables[of.ID()]; t != nil {
+	d.startScan(of, nil)
+	t := d.tables[of.ID()]
+	if t == nil {
+		return
+	}
+	for _, w := range slices.Concat(t.plainJobs.items, t.cutJobs.items) {
+		delete(d.retries.due, w.ID)
+	}
+	t.count(workload{jobs: t.ready.jobs, jobBytes: t.ready.jobBytes}.negated())
+	t.waitingJobs, t.asideCells, t.isAside = newWaitingJobs(), nil, nil
+	// The scan brings each cell up to date, which costs far less than making them all again. But hints are
+	// for blocks of one fan-in.
+	if fanIn := of.Spec().GetPolicy().GetFanIn(); !planned(of) || fanIn != t.fanIn {
 		d.timers.remove(t)
 		t.count(t.ready.negated())
-		for _, w := range slices.Concat(t.plainJobs.items, t.cutJobs.items) {
-			delete(d.retries.due, w.ID)
-		}
-		t.cells, t.waitingJobs, t.asideCells, t.isAside = newCells(), newWaitingJobs(), nil, nil
-		if of.Dropped() {
-			t.format.tentative -= t.unsettled
-			t.format.queue.remove(t)
-			delete(d.tables, of.ID())
-		}
+		t.cells, t.fanIn = newCells(), fanIn
 	}
-	d.startScan(of, nil)
+	if of.Dropped() {
+		t.format.tentative -= t.unsettled
+		t.format.queue.remove(t)
+		delete(d.tables, of.ID())
+	}
 }
 
 func (d *Dispatcher) scanning(t *catalog.Table) bool {
@@ -119,10 +129,24 @@ func (d *Dispatcher) scanRun(s *scan, run *catalog.Run) {
 		return
 	}
 	t := d.table(s.table)
-	c := t.findCell(run.Cell)
+	c, known := t.findCell(run.Cell)
+	if !known {
+		c.tombstoneMs = runstore.Never // The scan will see them all.
+	}
+	if s.cell != c {
+		// The scan derives its hints afresh, and they must not count twice.
+		s.cell = c
+		for len(c.hints) > 0 {
+			t.dropHint(c)
+		}
+	}
 	c.spaceUntried, c.quietUntried = true, true
 	c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
-	d.makeReady(t, c)
+	if d.needsLook(t, c) {
+		d.makeReady(t, c)
+	} else {
+		d.setTimer(t, c)
+	}
 	if oldest {
 		return
 	}
@@ -137,6 +161,13 @@ func (d *Dispatcher) scanRun(s *scan, run *catalog.Run) {
 		h.bytes = run.Bytes * fanIn
 	}
 	d.hintOnce(t, c, h)
+}
+
+// needsLook reports whether a cell may have a merge now that no hint leads to.
+func (d *Dispatcher) needsLook(t *table, c *cell) bool {
+	policy := t.Spec().GetPolicy()
+	return c.arrivedMs+int64(policy.GetQuietMs()) <= d.ageMs() || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) ||
+		(c.tombstoneMs != runstore.Never && purgeDueMs(policy, c.tombstoneMs) <= d.ageMs())
 }
 
 // hasHintFor reports whether the cell's last hint is for the block of a size that holds a number.
