@@ -37,6 +37,8 @@ The overwrites ran with `--flush-gap 50ms`, and the old policy's with 25 ms, whi
 
 - Peak runs follow the workers' delay: each flush that arrives while a job waits is one more. The run with 55 met a load average of 140 on 32 cores. At 25 ms, on a machine as busy, uniform overwrites reached 61.
 - Ten single files need three rounds: one rewrite to learn keys, nine cuts, and nine packs. With a core for each slot that would be about 3 times sooner than one job, by arithmetic. Here 16 slots and the store shared 8 cores.
+- Altering, resuming, forcing or dropping a table of a million cells should delay no other table's commit by over 25 ms. Of about 250 commits beside each, the median took under 7 ms, but the slowest took 29 to 130 ms.
+  An idle node runs on one processor, and the scan keeps that from the network until the node next looks at its load, up to 100 ms later. With `GOMAXPROCS=4` the slowest took 10 to 44 ms. The leader never changed.
 - A live cell alone has more runs than it had: 21 against 12. The old rule merged a small output with nine fresh runs, and the new one waits for ten outputs.
 
 ## Other designs
@@ -59,7 +61,7 @@ Jobs by file hold less space, but write five times the files and need a new kind
 - **A tombstone's age is kept for each run, not each file.** A purge takes every island with tombstones in its runs, so it needs no more.
 - **Ages have their own clock.** Shard time stands still in an idle shard, so a purge would never fall due. Logging a tick five times a second for a day was the alternative.
 - **Only the leader plans.** Followers used to keep hints, for a quick failover. Ages are now in the runs, so a new leader can derive everything: `BenchmarkLead` took 0.2 s for a million runs in deep cells,
-  and 2.4 s for half a million cells at rest, in steps. The longest step was 17 and 54 ms on a busy machine, and steps have since been halved. New ingests are planned meanwhile.
+  and 2.7 s for half a million cells at rest, in steps of 256 runs. New ingests are planned meanwhile.
 - **The backlog counts only pairs that will merge.** A cell at rest now keeps a few runs. Counting those would leave every script that waits for 0 waiting, and could hold writers back for ever.
 - **One more round may tidy.** The simulator found packs that each lost most of their rows, and left more files than promise 14 allows.
 
