@@ -1,5 +1,7 @@
 # What the local store does before it acknowledges
 
+**Overturned in part.** Small new objects now share a journal's sync, and every file is synced before it has a name: see [real files](real-files.md).
+
 **Problem.** versitygw never syncs, so a power cut could lose a file that the catalog lists. Its DELETE also removes empty folders, which fails a PUT
 beside it (0.1 to 0.4% of PUTs in the design study's loop). Every job ends in one PUT, so the fix is on the main job's path.
 
