@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -127,6 +128,12 @@ func TestTheFrontAnswersAsVersitygwDoes(t *testing.T) {
 	target, _ := url.Parse(server.Store.Endpoint)
 	answers := map[bool][]string{}
 	for _, bypass := range []bool{false, true} {
+		var mu sync.Mutex
+		note := func(text string) {
+			mu.Lock()
+			defer mu.Unlock()
+			answers[bypass] = append(answers[bypass], text)
+		}
 		forward := &httputil.ReverseProxy{
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(target)
@@ -140,7 +147,7 @@ func TestTheFrontAnswersAsVersitygwDoes(t *testing.T) {
 				for _, name := range []string{"ETag", "Content-Type", "Content-Range", "Accept-Ranges", "X-Amz-Checksum-Crc32c"} {
 					text += " " + r.Header.Get(name)
 				}
-				answers[bypass] = append(answers[bypass], text)
+				note(text)
 				return nil
 			},
 		}
@@ -151,10 +158,10 @@ func TestTheFrontAnswersAsVersitygwDoes(t *testing.T) {
 		for _, r := range [][2]int64{{0, 10}, {2, 3}, {8, 5}, {10, 1}} {
 			body, _ := s.Get(t.Context(), key, r[0], r[1])
 			got, err := io.ReadAll(body)
-			answers[bypass] = append(answers[bypass], fmt.Sprint(string(got), err))
+			note(fmt.Sprint(string(got), err))
 		}
 		size, err := s.Stat(t.Context(), key)
-		answers[bypass] = append(answers[bypass], fmt.Sprint(size, err))
+		note(fmt.Sprint(size, err))
 		wantObject(t, s, "absent", nil)
 
 		stranger, _ := s3store.Open(config, s3store.WithKeys(storetest.AccessKey, "wrong"))
