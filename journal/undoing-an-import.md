@@ -19,3 +19,6 @@ logs the mark, so no path ever has two tables. The voided entries keep their 36 
 say only that something is. People do edit exports, to rename a table, so `--edited` waives it.
 
 **Cost.** The footers add requests for each file: `--prefix` imported 8,000 small files from a local store in 1.5 s, on a busy virtual machine.
+
+A million files, without the check of the store, took 25 s against the last release's 21 s, in one run each. Over a third of the coordinators' CPU time is in searching
+the ledger's tree. A first comparison showed 26 s against 15 to 20, but the old release's three shards had put that table in the ledger's own shard, which saves a step.
