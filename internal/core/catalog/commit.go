@@ -86,16 +86,14 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 		c.commitPart(j, files)
 		return
 	}
-	// Only a job that an own planner submitted has several spans. Runs lie between them, so its output takes
-	// the numbers of the first alone.
-	facts := Facts{TombstoneMs: runstore.Never}
+	facts, adjacent := Facts{TombstoneMs: runstore.Never}, j.adjacentThrough()
 	for run := range runstore.Each(j.inputs) {
 		of := run.Facts()
 		facts.TakeRows(of)
 		if run.Position == output.Position {
 			facts.First = of.First
 		}
-		if run.Position <= j.spans[0].Last {
+		if run.Position <= adjacent {
 			facts.Last = of.Last
 		}
 	}
@@ -104,4 +102,18 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 	for _, s := range j.spans[1:] {
 		c.observer.Freed(t, s, c.replaceRuns(t, s, nil))
 	}
+}
+
+// adjacentThrough returns the position of the last input that no other run parts from the first. The output takes the
+// numbers up to there. Only a job that an own planner submitted has several spans, and the runs between them may have
+// gone since. A replica that loaded the job after that has fewer spans, so this goes by the runs that are live now.
+func (j *Job) adjacentThrough() uint64 {
+	through := j.spans[0].Last
+	for _, s := range j.spans[1:] {
+		if len(j.Table.Around(Span{Cell: s.Cell, First: through + 1, Last: s.First - 1}, 0, nil)) > 0 {
+			break
+		}
+		through = s.Last
+	}
+	return through
 }
