@@ -218,6 +218,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	must(t, c.Check())
 	status := &tampv1.ShardStatus{}
 	c.Describe(status)
+	status.Checkpoints = nil // They are a replica's own, and never stored.
 	out := describeTables(c) + line("settings", c.Settings()) + line("credentials", c.Credentials()) +
 		line("backups", c.Backups()) + line("status", released(status)) + line("time", c.TimeMs(), c.Incarnation())
 	for table := range c.TablesAfter(0) {
@@ -269,6 +270,7 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 }
 
 func probe(c *catalog.Catalog) (out string) {
+	const mostProbed = 100
 	apply := func(timeMs int64, cmd *wire.Command) *wire.Outcome {
 		return c.Apply(&wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}})[0]
 	}
@@ -281,6 +283,10 @@ func probe(c *catalog.Catalog) (out string) {
 		token := &tampv1.Token{Incarnation: c.Incarnation(), Shard: c.Shard(), Counter: counter}
 		renewed := apply(0, &wire.Command{Owner: owner, Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: token}}})
 		out += line("token", counter, renewed.GetVerdict().GetKind().String(), renewed.GetVerdict().GetVersion())
+		// A cold start skips more tokens than could be tried.
+		if left := pin.GetCounter() - counter; counter == mostProbed && left > mostProbed {
+			counter += left - mostProbed
+		}
 	}
 	for _, round := range []string{"a", "b"} {
 		for shard := range shards {

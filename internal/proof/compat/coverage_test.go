@@ -15,16 +15,24 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/quarrystone/tamp/internal/core/level0"
 	old "github.com/quarrystone/tamp/internal/core/level0/wire"
 	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// It is 0 for the first 512 tokens.
-var leftOut = []protoreflect.FullName{"tamp.level0.SavedVerdicts.number"}
+var leftOut = []protoreflect.FullName{
+	// This never reaches a disk.
+	"tamp.wire.Command.claim",
+	// A member in these states serves nothing until it has recovered.
+	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
+	// It is 0 for the first 512 tokens.
+	"tamp.level0.SavedVerdicts.number",
+}
 
-// Level 0 is frozen, so its fixture shows that every part of it still works.
-func TestTheFixtureHasEveryFieldOfLevel0(t *testing.T) {
-	fixtures, err := filepath.Glob("testdata/v1")
+// A new field or enum value of a stored message of our own fails here, until a fixture has it.
+func TestTheFixturesHaveEveryStoredField(t *testing.T) {
+	fixtures, err := filepath.Glob("testdata/*")
 	must(t, err)
 	c := coverage{}
 	for _, fixture := range fixtures {
@@ -38,9 +46,7 @@ func TestTheFixtureHasEveryFieldOfLevel0(t *testing.T) {
 			c.add(boot.State.ProtoReflect())
 			for _, e := range boot.Entries {
 				if len(e.Data) > 0 {
-					entry := &old.Entry{}
-					must(t, entry.UnmarshalVT(e.Data[1:]))
-					c.add(entry.ProtoReflect())
+					c.addEntry(t, e.Data[1:])
 				}
 			}
 			snapshot, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return io.ReadAll(r) })
@@ -51,7 +57,7 @@ func TestTheFixtureHasEveryFieldOfLevel0(t *testing.T) {
 		must(t, folder.Close())
 	}
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		if !c[name] && strings.HasPrefix(string(name), "tamp.level0.") {
+		if !c[name] && !strings.HasPrefix(string(name), "tamp.v1.") {
 			t.Errorf("no fixture has %s: add it to the script and write a new fixture, or say in leftOut why none can", name)
 		}
 	}
@@ -93,6 +99,25 @@ func (c coverage) addValue(field protoreflect.FieldDescriptor, value protoreflec
 	}
 }
 
+func (c coverage) addEntry(t *testing.T, data []byte) {
+	if wire.EntryLevel(data) == 0 {
+		entry := &old.Entry{}
+		must(t, entry.UnmarshalVT(data))
+		c.add(entry.ProtoReflect())
+		return
+	}
+	entry, err := wire.ReadEntry(data)
+	must(t, err)
+	for cmd := range entry.Commands {
+		c.add(cmd.ProtoReflect())
+		if result := (&wire.Result{}); cmd.GetResult() != "" {
+			must(t, result.Unpack(cmd.GetResult()))
+			c.add(result.ProtoReflect())
+		}
+	}
+	must(t, entry.Err())
+}
+
 // addSnapshot follows the layout of wire/snapshot.proto. Each packed section has a count in a header, or is always there.
 func (c coverage) addSnapshot(t *testing.T, data []byte) {
 	r := bufio.NewReader(bytes.NewReader(data))
@@ -118,19 +143,26 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) {
 			continue
 		}
 	}
-	number() // The version.
-	header, table := &old.CatalogHeader{}, &old.TableHeader{}
+	// Both levels have the same sections.
+	kinds := []proto.Message{&wire.CatalogHeader{}, &wire.TableHeader{}, &wire.KeptRuns{}, &wire.SavedJob{}, &wire.SavedLease{}, &wire.SavedVerdicts{}}
+	if number() == level0.SnapshotVersion {
+		kinds = []proto.Message{&old.CatalogHeader{}, &old.TableHeader{}, &old.KeptRuns{}, &old.SavedJob{}, &old.SavedLease{}, &old.SavedVerdicts{}}
+	}
+	header, table := kinds[0], kinds[1]
+	count := func(m proto.Message, name protoreflect.Name) uint64 {
+		return m.ProtoReflect().Get(m.ProtoReflect().Descriptor().Fields().ByName(name)).Uint()
+	}
 	messages(1, header)
-	for range header.Tables {
+	for range count(header, "tables") {
 		messages(1, table)
 		skipPacked()
 		skipPacked()
-		if table.ImportedRuns > 0 {
+		if count(table, "imported_runs") > 0 {
 			skipPacked()
 		}
-		messages(table.Kept, &old.KeptRuns{})
+		messages(count(table, "kept"), kinds[2])
 	}
-	messages(header.Jobs, &old.SavedJob{})
-	messages(header.Leases, &old.SavedLease{})
-	messages(header.VerdictPages, &old.SavedVerdicts{})
+	messages(count(header, "jobs"), kinds[3])
+	messages(count(header, "leases"), kinds[4])
+	messages(count(header, "verdict_pages"), kinds[5])
 }

@@ -19,13 +19,15 @@ type script struct {
 	*catalog.Catalog
 	t       *testing.T
 	entries []*wire.Entry
+	// These go first in the next entry.
+	pending []*wire.Command
 }
 
 func (s *script) applyAfter(ms int64, cmd *wire.Command) *wire.Outcome {
 	cmd.Owner = owner
-	entry := &wire.Entry{TimeMs: s.TimeMs() + ms, Commands: []*wire.Command{cmd}}
-	s.entries = append(s.entries, entry)
-	return s.Apply(entry)[0]
+	entry := &wire.Entry{TimeMs: s.TimeMs() + ms, AgeMs: s.AgeMs() + 2*ms, Commands: append(s.pending, cmd)}
+	s.entries, s.pending = append(s.entries, entry), nil
+	return s.Apply(entry)[len(entry.Commands)-1]
 }
 
 func (s *script) apply(cmd *wire.Command) *wire.Outcome {
@@ -49,7 +51,7 @@ func (s *script) create(name, spec string) (string, uint64) {
 	for catalog.ShardOf(name, shards) != s.Shard() {
 		name += "'"
 	}
-	return name, s.do(`create_table {dropped_id: 0 spec {name: %q format: "f" %s}}`, name, spec).GetTable().GetId()
+	return name, s.do(`create_table {spec {name: %q format: "f" %s}}`, name, spec).GetTable().GetId()
 }
 
 func (s *script) alter(name, change string, args ...any) {
@@ -87,6 +89,9 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.do(`configure {settings {backups_kept: 5 blocked {builds: "bad-%s"}}}`, round)
 	s.imports(round)
 	s.mending(round)
+	s.blocks(round)
+	s.parts(round)
+	s.cluster(round)
 	if s.Shard() != 0 {
 		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)
 		s.do(`backup {kind: KIND_FOLLOW number: %d holds {cluster: %d number: %[1]d request: 1}}`, backupNumber, cluster)
@@ -102,6 +107,8 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.backup(backupNumber-400, "COMPLETE", "EXPIRE")
 	s.backup(backupNumber-300, "COMPLETE", "EXPIRE", "FORGET")
 	s.backup(backupNumber-200, "FAIL")
+	s.do(`backup {kind: KIND_FIRST_DATA wall_ms: %d}`, wallMs)
+	s.marks(round)
 	s.backup(backupNumber)
 }
 
@@ -124,7 +131,7 @@ func (s *script) override(round string, incarnation uint32) {
 	s.do(`%s {name: "reader-%s" role: ROLE_READER digest: "%032s"}`, command, round, "r"+round)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 	s.do(`reincarnate {incarnation: %d suspend_credentials: true}`, incarnation)
-	s.do(`stamp {kind: KIND_START stamp {counter: %d random: 1} incarnation: %[1]d}`, incarnation)
+	s.do(`stamp {kind: KIND_START stamp {counter: %d random: 1} incarnation: %[1]d store_accepted: %d}`, incarnation, s.Settings().StoreAccepted)
 	s.alter(name, `exported: true`)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 

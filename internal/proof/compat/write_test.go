@@ -101,7 +101,11 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, backupNumber uint64) *catalog.Catalog {
 	log, boots := openLog(t, folder)
 	boot := boots[shard]
-	s := &script{t: t, Catalog: replay(t, folder, shard, boot)}
+	kept := boot
+	if shard == 1 {
+		kept.Entries = nil // The node's own entries are dropped below.
+	}
+	s := &script{t: t, Catalog: replay(t, folder, shard, kept)}
 	s.run("b", 0xa3, backupNumber)
 	w := &replica.Write{State: boot.State}
 	state := w.State

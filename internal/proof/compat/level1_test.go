@@ -1,0 +1,95 @@
+package compat
+
+import (
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// These parts of the script leave the records that level 1 added.
+
+// blocks leaves a block with spent, renewed and unspent tokens, files with every optional field, and replaced cells.
+func (s *script) blocks(round string) {
+	name, id := s.create("blocks-"+round, `policy {weight: 2 purge_ms: 86400000}`)
+	s.alter(name, `format_options: "changed"`)
+	block := s.do(`take_block {shard: %d count: 4}`, s.Shard()).GetLease().GetToken()
+	token := func(n uint64) *tampv1.Token {
+		return &tampv1.Token{Incarnation: block.Incarnation, Shard: block.Shard, Counter: block.Counter + n, TableId: id, Revision: 1}
+	}
+	runOf := func(token *tampv1.Token, window int64) []*tampv1.Run {
+		return []*tampv1.Run{{Window: window, Files: []*tampv1.File{{
+			Path: catalog.Prefix("tamp", id, token) + "a.f", Bytes: 100, Rows: 2, MinKey: []byte("a"), MaxKey: []byte("z"),
+			Digest: new(uint64(5)), ColumnDigest: new(uint64(6)), Checksum: new(uint32(7)), Tombstones: new(uint64(1)),
+		}}}}
+	}
+	written := s.apply(result(&tampv1.CommitRequest{Token: token(1), Runs: runOf(token(1), 1), Producer: "p", Sequence: 1})).GetVerdict().GetVersion()
+	s.apply(result(&tampv1.CommitRequest{Token: token(2), Runs: runOf(token(2), 2), Producer: "p", Sequence: 2, Replace: &tampv1.Replacement{
+		TableId: id, Incarnation: block.Incarnation, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 1, Written: written}},
+	}}))
+	s.do(`renew {token {%v}}`, token(3))
+}
+
+// parts leaves a run with a file that was moved into it, a purge that is being cut, a last round, and a quarantined file.
+func (s *script) parts(round string) {
+	name, id := s.create("parts-"+round, "")
+	ingest := func(keys ...string) {
+		lease := s.do(`begin_ingest {table: %q}`, name).GetLease()
+		req := &tampv1.CommitRequest{Token: lease.Token}
+		for i, ends := range keys {
+			req.Runs = append(req.Runs, &tampv1.Run{Partition: "eu", Window: 7, Files: []*tampv1.File{{
+				Path: fmt.Sprint(catalog.Prefix("tamp", id, lease.Token), i), Bytes: 100, Rows: 1, MinKey: []byte(ends[:1]), MaxKey: []byte(ends[1:]),
+			}}})
+		}
+		s.apply(result(req))
+	}
+	ingest("ab")
+	ingest("cd", "az", "az", "az", "az", "az", "az")
+	s.do(`merge_step {table: %d partition: "eu" window: 7 positions: [1, 2]}`, id)
+	s.do(`merge_step {table: %d partition: "eu" window: 7 positions: [1, 3]
+		round {purge: true may_cut: true parts {position: 3 min_key: "a" max_key: "z" cut_keys: "m"}}}`, id)
+
+	cut := s.grant(id, `window: 7 positions: [4, 5] round {parts {position: 4 min_key: "a" max_key: "z"}}`)
+	s.apply(result(&tampv1.CommitRequest{Token: cut.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{
+		Path: catalog.Prefix("tamp", id, cut.Token) + "cut", Bytes: 100, Rows: 1, MinKey: []byte("b"), MaxKey: []byte("y"),
+	}}}}}))
+	s.do(`merge_step {table: %d merge: %d round {number: 1 parts {min_key: "a" max_key: "z"}}}`, id, cut.Job.Merge)
+
+	bad := s.grant(id, `window: 7 positions: [6, 7] round {parts {min_key: "a" max_key: "z"}}`)
+	s.do(`release {token {%v} cause: RELEASE_CAUSE_RESULT_TOO_LARGE}`, bad.Token)
+	s.do(`narrow {job: %d quarantine: 7 path: %q}`, bad.Job.Id, s.pathAt(name, 7))
+}
+
+// cluster leaves what a shard knows of the cluster, its store and its own replicas, and a table that is forgotten.
+func (s *script) cluster(round string) {
+	s.do(`copy_cluster {version: %d level: 1 settings {%v}}`, s.Cluster().Version+1, s.Settings())
+	s.do(`configure {settings {store_accepted: %d verdict_memory_ms: 1000}}`, s.Settings().StoreAccepted+1)
+	name, id := s.create("forgotten-"+round, "")
+	s.do(`drop_table {table: %q id: %d}`, name, id)
+	s.do(`stamp {kind: KIND_START stamp {counter: 1 random: 1} incarnation: %d store_accepted: %d exported: 1 revoked: "nobody"}`,
+		s.Incarnation(), s.Settings().StoreAccepted)
+	s.do(`stamp {kind: KIND_WRITTEN stamp {counter: 1 random: 1}}`)
+	s.do(`stamp {kind: KIND_NAME stamp {counter: 2 random: 2}}`)
+	s.do(`stamp {kind: KIND_TROUBLE stamp {counter: 1 random: 1} trouble: "the store is empty"}`)
+	s.do(`configure {settings {verdict_memory_ms: 600000000}}`)
+	name, id = s.create("spent-"+round, "")
+	s.do(`drop_table {table: %q id: %d}`, name, id)
+	if s.Shard() == 1 {
+		s.do(`divergence {members: 3 checkpoint: 1}`)
+		s.do(`record_lives {lives: 1}`)
+		s.do(`record_lives {lives: 2}`)
+		s.do(`release {token {%v}}`, s.do(`take_block {shard: 1 count: 1}`).GetLease().GetToken())
+	}
+}
+
+// marks has the next entry spend its budget on drops of nothing, so that a real one is left as a mark.
+func (s *script) marks(round string) {
+	name, id := s.create("marked-"+round, "")
+	s.commit(s.do(`begin_ingest {table: %q}`, name).GetLease(), &tampv1.CommitRequest{}, 7, 1, 2)
+	const empty = 512
+	for revision := range uint64(empty + 1) {
+		cells := &tampv1.Cells{MaxWindow: new(int64(7 * (revision / empty)))}
+		s.pending = append(s.pending, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: name, Id: id, Revision: revision, Drop: cells}}})
+	}
+}
