@@ -38,15 +38,16 @@ type Door struct {
 	pacer        pace.Pacer
 	crowded      bool
 
-	links    []*link   // One for each shard.
-	nextLink int       // Shards take turns at free slots.
-	sessions list.List // Open ones.
-	epochs   []uint64
-	polling  list.List // The sessions that have polls, the most recently heard first.
-	waiting  int
-	answered []*Session
-	leaving  bool
-	shortage *wire.Shortage
+	links     []*link   // One for each shard.
+	nextLink  int       // Shards take turns at free slots.
+	sessions  list.List // Open ones.
+	rationing rationing
+	epochs    []uint64
+	polling   list.List // The sessions that have polls, the most recently heard first.
+	waiting   int
+	answered  []*Session
+	leaving   bool
+	shortage  *wire.Shortage
 
 	workers     map[string]*worker
 	forgotAt    time.Duration
@@ -128,7 +129,7 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		case call.Command.GetDecline() != nil:
 			d.decline(s, call)
 		default:
-			if refusal := d.refusal(call); refusal != nil {
+			if refusal := d.admit(call); refusal != nil {
 				d.answer(s, call.ID, refusal)
 				continue
 			}
@@ -152,6 +153,7 @@ func (d *Door) Tick(now time.Duration) {
 	d.sweptAt = now
 	d.expirePolls()
 	d.forgetWorkers()
+	d.ration()
 	d.shareUsualJobs()
 	for _, l := range d.links {
 		d.sweep(l)

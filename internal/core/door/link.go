@@ -26,6 +26,7 @@ type link struct {
 	leader, term   uint64
 	heardAt        time.Duration
 	reachableUntil time.Duration
+	rationedUntil  time.Duration
 	lag            time.Duration // Of the leader's ticks.
 	reports, gaps  uint64        // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
@@ -142,6 +143,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 	}
 	l.remove(o)
 	if o.command.GetResult() != "" {
+		d.rationing.answered++
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
 	outcome.Doubtful = o.sends > 1 && outcome.GetRefusal() != nil && mayRefuseItsCopy(o.command)

@@ -26,7 +26,10 @@ func TestADoorRefusesIngestsOnlyForSeveralStarvedLeadersThatOweItMuch(t *testing
 			commit := &tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: &tampv1.Token{Shard: uint32(shard)}}}}
 			r.call(r.open(1), slices.Repeat([]*tampv1.Call{commit}, c.owed)...)
 		}
-		r.call(r.open(2), &tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 1}}})
+		r.Tick(sweepEvery)
+		for range 2 {
+			r.call(r.open(2), &tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 1000}}})
+		}
 		if refused := len(r.answers[2]) > 0; refused != c.refused || len(r.answers[1]) > 0 {
 			t.Errorf("%s: a block got %v, and %d commits were refused", name, r.answers[2], len(r.answers[1]))
 		}
