@@ -93,6 +93,12 @@ func (b *blocks) begin(ctx context.Context, name string) (*Ingest, error) {
 	}
 }
 
+// atHand reports whether an ingest into a table can probably begin without waiting.
+func (b *blocks) atHand(name string) bool {
+	t := b.table(name)
+	return t.known.Load() && t.credit != nil && t.credit.current.Load() && t.news >= t.credit.changedAt.Load() && t.credit.hasTokens()
+}
+
 func (b *blocks) table(name string) *knownTable {
 	t, ok := b.tables.Load(name)
 	if !ok {

@@ -180,3 +180,29 @@ func TestEveryAcknowledgedIngestFromBlocksIsListedWhileTablesChange(t *testing.T
 		t.Error("no ingest used a block")
 	}
 }
+
+func TestIngestsThatNeedACallBeginTogether(t *testing.T) {
+	withBlock(t, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		begun := start(func() ([]*client.Ingest, error) { return c.BeginIngests(t.Context(), "new", "t", "absent") })
+		// Neither is answered until both have been asked.
+		frames := []scripted.Frame{}
+		for calls := 0; calls < 2; {
+			frame, ok := cluster.Within(time.Second / 2)
+			if !ok {
+				t.Fatalf("only %d calls came", calls)
+			}
+			frames, calls = append(frames, frame), calls+len(frame.Calls)
+		}
+		for _, frame := range frames {
+			var answers []*tampv1.Answer
+			for _, call := range frame.Calls {
+				answers = append(answers, map[string]*tampv1.Answer{"new": scripted.Grant(7), "absent": scripted.Refusal(notFound)}[call.GetBeginIngest().GetTable()])
+			}
+			frame.Answer(answers...)
+		}
+		ingests, err := begun()
+		if !client.IsRefused(err, notFound) || ingests[0].GetToken().GetCounter() != 7 || ingests[1].GetToken().GetCounter() != 102 || ingests[2] != nil {
+			t.Fatalf("got %v and %v", ingests, err)
+		}
+	})
+}

@@ -112,6 +112,12 @@ func (c *credit) originOf(lease *tampv1.Lease) *origin {
 	return c.origin
 }
 
+func (c *credit) hasTokens() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.left > 0
+}
+
 // next returns a turn if one is to be had now.
 func (c *credit) next(now time.Duration) (turn, bool) {
 	for len(c.blocks) > 0 {

@@ -4,10 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// BeginIngests is [Client.BeginIngest] for each of some tables. Those that need a call share its round trip.
+// An ingest is nil if it could not be begun, and the error joins the reasons. Use or close the others all the same.
+func (c *Client) BeginIngests(ctx context.Context, tables ...string) ([]*Ingest, error) {
+	ingests, failures := make([]*Ingest, len(tables)), make([]error, len(tables))
+	begin := func(i int) {
+		if ingests[i], failures[i] = c.BeginIngest(ctx, tables[i]); failures[i] != nil {
+			failures[i] = fmt.Errorf("table %q: %w", tables[i], failures[i])
+		}
+	}
+	var waiting sync.WaitGroup
+	for i, table := range tables {
+		if c.blocks.atHand(table) {
+			begin(i)
+		} else {
+			waiting.Go(func() { begin(i) })
+		}
+	}
+	waiting.Wait()
+	return ingests, errors.Join(failures...)
+}
 
 // FlushPart is one ingest's commit in a flush.
 type FlushPart struct {

@@ -20,15 +20,17 @@ func (c *config) jobsOfFeed(i int) int {
 func (b *bench) feedFlushes(ctx context.Context, i int, due time.Time) error {
 	c, n := b.cluster.client(i), b.jobsOfFeed(i)
 	tables, windows, parts := make([]*table, n), make([]int64, n), make([]client.FlushPart, n)
+	names := make([]string, n)
 	for j := range n {
 		tables[j], windows[j] = b.cellOf(i*b.flush + j)
+		names[j] = tables[j].name
 	}
 	return b.inIngests(due, func(_, _ int, due time.Time) error {
-		for j, t := range tables {
-			ingest, err := c.BeginIngest(ctx, t.name)
-			if err != nil {
-				return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
-			}
+		ingests, err := c.BeginIngests(ctx, names...)
+		if err != nil {
+			return fmt.Errorf("begin a flush: %w", err)
+		}
+		for j, ingest := range ingests {
 			runs := b.makeUpRuns(ingest.Lease, 1)
 			runs[0].Window = windows[j]
 			stamp(runs[0], due)
