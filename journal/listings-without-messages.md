@@ -1,5 +1,11 @@
 # Listings without messages
 
+**Decision.** Listings are encoded from packed runs and decoded by hand, as are a session's commits. That stands. The memo of encoded pages, below, was removed in b094b7a.
+
+Measured apart at last (`go test ./internal/node/codec -run XXX -bench Decode`, one core, `GOGC=off GOMEMLIMIT=128MiB`), a listed file takes 190 to 210 ns by hand and 330 to 400 in the generated code,
+and a commit 180 to 220 ns against 520 to 800. Once a cell's newest runs were kept in slabs, one cell did 9,600 / 10,800 / 11,400 jobs/s with the memo and 10,000 / 10,600 / 10,600 without.
+It still saved up to 14% of the CPU there, in a workload that following serves better.
+
 **Problem.** `cycle --tables 1 --cells 1` did 6,000 jobs/s with its 1,000 listings a second, and 27,500 without. Each listing is the whole cell.
 
 **How large is the cell?** The first suspect was the policy. It is the workload: 600 running jobs alone hold 6,000 runs, and 1,200 writers outrun 600 slots.
@@ -16,7 +22,7 @@ them, and the generated decoder made seven objects for each file. The lab's own 
 | **Encode from packed runs, and decode into blocks** | Two pieces of code that know the field numbers |
 
 Only the last was built. In-process readers decode the same bytes, so every catalog test and simulated seed checks the encoder. A fuzz test holds the decoder
-to the generated one, to which it leaves any run with a field that it does not know.
+to the generated one, to which it leaves any field that it does not know.
 
 Alternating runs on 16 cores of a busy machine:
 

@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -60,7 +61,9 @@ func Declare(ctx context.Context, c *client.Client, table, formatOptions string)
 			return nil
 		}
 		_, err = c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, Id: found.GetId(), Revision: found.GetRevision(), FormatOptions: wider.String()})
-		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+		// After a conflict, or an outcome that a failover left unknown, the table itself says what remains to be done.
+		unknown := errors.Is(err, client.ErrUnknown) && ctx.Err() == nil
+		if !unknown && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
 			return err
 		}
 	}
