@@ -1,7 +1,7 @@
 # Drops take effect by a mark
 
 **Decision (stands).** A drop, a cutoff or a replacement names its cells and the table's last position. Readers and the planner skip the runs under that mark,
-and each entry makes garbage of about 8,000 of them. A small drop is finished in its own entry, and leaves no mark.
+and each entry makes garbage of about 4,000 of them. A small drop is finished in its own entry, and leaves no mark.
 
 ## The problem
 
@@ -12,7 +12,7 @@ A drop was one apply. Every window of a million runs took 216 ms, and a shard th
 | Several smaller drops | A reader would see half of one. |
 | Swap in an empty tree | Constant time, but only for a whole table. A cutoff takes a slice of every partition. |
 | Cut whole pages out of the tree | Not built. 2 million runs are over 100,000 pages, each a deletion from the tree, and their totals still need reading. |
-| Marks | Chosen. The longest entry on 2 million runs was 8 to 9 ms, and once 20 ms, on a machine with a load of 100 (`BenchmarkLongestApply`). The whole drop takes 0.5 to 0.75 s. |
+| Marks | Chosen. The longest entry on 2 million runs was 4 to 11 ms, on a busy machine (`BenchmarkLongestApply`). The whole drop takes about half a second. |
 
 ## What it costs
 

@@ -17,8 +17,8 @@ import (
 // order, and never withdrawn. Until they are gone, the table's totals still count the runs under them.
 
 const (
-	// An entry tidies about this many runs, which takes some 2 ms.
-	tidyRunsPerEntry = 8192
+	// An entry tidies about this many runs, which takes a millisecond or two.
+	tidyRunsPerEntry = 4096
 	// Finding the next stretch of marked runs costs as much as tidying this many.
 	tidySeekCost = 16
 	// Runs leave this many bytes at a time, which bounds the scratch space and each garbage record.

@@ -87,7 +87,7 @@ func (s *script) cluster(round string) {
 func (s *script) marks(round string) {
 	name, id := s.create("marked-"+round, "")
 	s.commit(s.do(`begin_ingest {table: %q}`, name).GetLease(), &tampv1.CommitRequest{}, 7, 1, 2)
-	const empty = 512
+	const empty = 256
 	for revision := range uint64(empty + 1) {
 		cells := &tampv1.Cells{MaxWindow: new(int64(7 * (revision / empty)))}
 		s.pending = append(s.pending, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: name, Id: id, Revision: revision, Drop: cells}}})
