@@ -12,7 +12,11 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-const tidyEvery = time.Second
+const (
+	tidyEvery = time.Second
+	// A busy node fills a segment in a few tenths of a second.
+	prepareEvery = 100 * time.Millisecond
+)
 
 // logHost runs the node's one log. Whatever the replicas hand it during one sync goes into the next.
 type logHost struct {
@@ -43,6 +47,7 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		boot := boots[s.id]
 		shards.Go(func() { s.start(boot) })
 	}
+	shards.Go(h.prepareFiles)
 	h.run()
 	shards.Wait()
 	if err := h.log.Close(); err != nil {
@@ -145,14 +150,37 @@ func (h *logHost) write(writes []logstore.Write) error {
 }
 
 func (h *logHost) tidy() error {
-	reserves := h.node.reserves.Load()
-	due, err := h.log.Tidy(reserves != nil && reserves.diskTight)
+	due, err := h.log.Tidy(h.diskTight())
 	for _, id := range due {
 		if s := h.member.loadedShard(id); s != nil {
 			s.mailbox.offer(func(time.Duration) { s.shard.Replica().SaveSnapshotSoon() })
 		}
 	}
 	return err
+}
+
+// prepareFiles keeps a spare file ready until the node stops. The log works without one, and meets any real fault of the disk itself.
+func (h *logHost) prepareFiles() {
+	ticker := time.NewTicker(prepareEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.node.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if h.diskTight() {
+			continue
+		}
+		if err := h.log.Prepare(); err != nil {
+			h.node.cfg.Logger.Debug("could not prepare a file for the log", "cause", err)
+		}
+	}
+}
+
+func (h *logHost) diskTight() bool {
+	reserves := h.node.reserves.Load()
+	return reserves != nil && reserves.diskTight
 }
 
 // wait returns the age of the write under way.

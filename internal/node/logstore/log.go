@@ -67,10 +67,12 @@ type Log struct {
 	spares   []uint64
 	lastFile uint64
 	// head is the open file of the last segment. It is nil until the first write, since a boot starts a new segment.
-	head   vfs.File
-	writer *wire.LogWriter // This process, and the last record so far.
-	syncs  []*wire.SyncMarker
-	buffer []byte
+	head vfs.File
+	// headIsNew says that the head is a file that grows. It is left as soon as there is a spare.
+	headIsNew bool
+	writer    *wire.LogWriter // This process, and the last record so far.
+	syncs     []*wire.SyncMarker
+	buffer    []byte
 	// After a failed write nothing is known of the disk, so every later write fails too.
 	failed error
 }
@@ -230,7 +232,7 @@ func (l *Log) change(step func() error) error {
 }
 
 func (l *Log) append(record *wire.LogRecord) error {
-	if l.head == nil || l.lastSegment().Bytes >= l.cfg.SegmentBytes {
+	if l.head == nil || l.lastSegment().Bytes >= l.cfg.SegmentBytes || l.headIsNew && len(l.spares) > 0 {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
@@ -276,7 +278,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return err
 	}
-	l.head, l.lastFile = head, max(l.lastFile, next.File)
+	l.head, l.headIsNew, l.lastFile = head, !reused, max(l.lastFile, next.File)
 	// Even a spare may have been made by a process that died before it synced the folder.
 	if err := syncDir(l.fs, l.dir); err != nil {
 		return err

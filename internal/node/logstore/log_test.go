@@ -41,7 +41,7 @@ func TestPowerCutKeepsEveryFinishedWriteAndNoPartOfAnother(t *testing.T) {
 				before = m.boots
 				if i%7 == 0 {
 					_, err := log.Tidy(i%3 == 0)
-					must(t, err)
+					must(t, errors.Join(err, log.Prepare()))
 				}
 			}
 			must(t, log.Close())
