@@ -1,8 +1,11 @@
 package node
 
 import (
+	"runtime"
 	"sync"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/procs"
 )
 
 const (
@@ -10,6 +13,8 @@ const (
 	maxMailboxMessages = 8192
 	// Another loop is woken for a machine that would otherwise wait longer than this, which is a few times what waking costs.
 	helpAfter = 200 * time.Microsecond
+	// A loop that has had no rest for this long, on a single processor, asks for more.
+	hurryAfter = 15 * time.Millisecond
 )
 
 // An event runs with its machine to itself.
@@ -125,9 +130,14 @@ func (s *scheduler) loop(stop <-chan struct{}) {
 	woken := make(chan struct{}, 1)
 	s.mu.Lock()
 	s.loops++
-	for now := s.clock(); ; {
+	now := s.clock()
+	for busySince := now; ; {
 		if len(s.queue) > 0 {
 			now = s.turn(now)
+			if now-busySince > hurryAfter {
+				busySince = now
+				s.hurry()
+			}
 			select {
 			case <-stop:
 				s.mu.Unlock()
@@ -144,7 +154,17 @@ func (s *scheduler) loop(stop <-chan struct{}) {
 		case <-woken:
 		}
 		now = s.clock()
+		busySince = now
 		s.mu.Lock()
+	}
+}
+
+// hurry is called with the lock held, and drops it meanwhile.
+func (s *scheduler) hurry() {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	if runtime.GOMAXPROCS(0) == 1 {
+		procs.Hurry()
 	}
 }
 

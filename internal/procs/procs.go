@@ -41,6 +41,18 @@ func FitCoordinator() (stop func()) {
 	return fit(governor{least: 1, most: 2, comfortable: 0.7, crowded: 0.85})
 }
 
+var hurry = make(chan struct{}, 1)
+
+// Hurry asks for all processors now, without waiting for the next look. It is for a goroutine that has been computing
+// for a while: on a single processor, Go notices the network only every 10 ms meanwhile.
+func Hurry() {
+	select {
+	case hurry <- struct{}{}:
+		runtime.Gosched()
+	default:
+	}
+}
+
 func fit(g governor) (stop func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
@@ -61,6 +73,10 @@ func fit(g governor) (stop func()) {
 			began, used := time.Now(), cpuTime()
 			select {
 			case <-ticker.C:
+			case <-hurry:
+				want, g.looks, g.busy = all, 0, 0
+				ticker.Reset(look)
+				continue
 			case <-stopped:
 				return
 			}
