@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/procs"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -38,6 +39,10 @@ func (h *doorHost) tick(now time.Duration) {
 	h.door.Tick(now)
 	h.tickedAt.Store(int64(now))
 	h.patient.Store(h.door.Patient())
+	// Callers that wait for answers offer less when the node is slow, so its use of the CPU would not show that it needs more.
+	if h.door.Busy() {
+		procs.Hurry()
+	}
 	h.ready.Store(h.door.Ready(now))
 	h.serving.Store(h.door.Serving(now))
 	h.reached.Store(h.door.Reached(now))

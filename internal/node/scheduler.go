@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ const (
 	maxMailboxMessages = 8192
 	// Another loop is woken for a machine that would otherwise wait longer than this, which is a few times what waking costs.
 	helpAfter = 200 * time.Microsecond
-	// A loop that has had no rest for this long, on a single processor, asks for more.
+	// A loop that has had no rest for this long asks for all processors. On one, Go would notice the network only every 10 ms.
 	hurryAfter = 15 * time.Millisecond
 )
 
@@ -163,9 +162,7 @@ func (s *scheduler) loop(stop <-chan struct{}) {
 func (s *scheduler) hurry() {
 	s.mu.Unlock()
 	defer s.mu.Lock()
-	if runtime.GOMAXPROCS(0) == 1 {
-		procs.Hurry()
-	}
+	procs.Hurry()
 }
 
 // turn runs the first machine in the queue, and returns the time. It is called with the lock held, and drops it meanwhile.

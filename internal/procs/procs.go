@@ -36,16 +36,20 @@ func FitWorker(tasks int) (stop func()) {
 }
 
 // FitCoordinator steers GOMAXPROCS for a process that runs on one or two processors while those are enough, and
-// otherwise on all. At 500 jobs a second, one takes about half the CPU that all do: see journal/rounds.md.
+// otherwise on all. At 500 jobs a second, that saves a seventh to nearly a half of its CPU: see journal/rounds.md.
 func FitCoordinator() (stop func()) {
-	return fit(governor{least: 1, most: 2, comfortable: 0.7, crowded: 0.85})
+	return fit(governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85})
 }
+
+const coordinatorFew = 2
 
 var hurry = make(chan struct{}, 1)
 
-// Hurry asks for all processors now, without waiting for the next look. It is for a goroutine that has been computing
-// for a while: on a single processor, Go notices the network only every 10 ms meanwhile.
+// Hurry asks for all processors now, without waiting for the next look, if the process has only one or two.
 func Hurry() {
+	if runtime.GOMAXPROCS(0) > coordinatorFew {
+		return
+	}
 	select {
 	case hurry <- struct{}{}:
 		runtime.Gosched()

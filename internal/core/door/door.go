@@ -198,6 +198,9 @@ func (d *Door) SetShortage(s *wire.Shortage) { d.shortage = s }
 // Patient reports whether the door's load is a steady one, whose commands it sends only at long beats.
 func (d *Door) Patient() bool { return d.pacer.Patient(d.now) }
 
+// Busy reports whether the door's load is a heavy one, which goes as fast as its commands are answered.
+func (d *Door) Busy() bool { return d.pacer.Busy(d.now) }
+
 // Sessions returns the number of open sessions.
 func (d *Door) Sessions() int { return d.sessions.Len() }
 

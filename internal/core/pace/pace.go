@@ -6,7 +6,7 @@
 //
 // But waiting gathers nothing from callers that are themselves waiting for an answer, and only slows them. So a batch
 // leaves at once while only a few commands are ever outstanding. And if recent long waits gathered nothing in their
-// second halves, there are no long waits for a while.
+// second halves, or were cut short by many commands, there are no long waits for a while.
 //
 // The same rule paces a door's messages to the leaders, and a node's log entries.
 package pace
@@ -24,7 +24,7 @@ const (
 	fewCallers   = 8
 	// The most commands that were outstanding is remembered for one or two of these.
 	peakMemory = 250 * time.Millisecond
-	// Unless a quarter of this many long waits gather something late, there are none for hurryFor.
+	// Unless a quarter of this many long waits last until the beat and gather something late, there are none for hurryFor.
 	judgedWaits = 8
 	hurryFor    = time.Second
 )
@@ -57,6 +57,11 @@ func (p *Pacer) Patient(now time.Duration) bool {
 	return now >= p.hurryUntil && now < p.peakUntil+peakMemory && max(p.peak, p.earlierPeak) > fewCallers
 }
 
+// Busy reports whether a door has many commands outstanding, and does not make them wait for long beats.
+func (p *Pacer) Busy(now time.Duration) bool {
+	return now < p.hurryUntil && max(p.peak, p.earlierPeak) >= manyCommands
+}
+
 // Cut is Forward for the entries of the shards that a node leads. If the node's own door is patient, the others
 // probably are too. Their commands then all arrive just after a beat, and a moment's wait puts them in the same entries.
 func (p *Pacer) Cut(now time.Duration, waiting, inFlight int, patient bool) (due bool, wakeAt time.Duration) {
@@ -71,6 +76,7 @@ func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration
 		p.began = now
 	}
 	peak := p.notePeak(now, waiting+inFlight)
+	long := beat == timing.DoorBeat
 	if waiting >= manyCommands || beat == 0 && peak >= manyCommands {
 		beat = shortBeat
 	}
@@ -86,8 +92,8 @@ func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration
 		p.waiting = waiting
 		return false, wakeAt
 	}
-	if beat == timing.DoorBeat {
-		p.judge(now, waiting > p.early)
+	if long {
+		p.judge(now, beat != shortBeat && waiting > p.early)
 	}
 	p.waiting = 0
 	return true, 0
