@@ -1,5 +1,7 @@
 # One shard for each member, by default
 
+**Overturned.** The default is now 24, so that a cluster of three has a shard for each of 24 machines. [Shared rounds](rounds.md) says what that costs.
+
 The default was one shard. A shard's step loop runs on one core and was the bottleneck, and the number of shards cannot change after
 `tamp init`, so whoever took the default was left with the slow shape for good.
 

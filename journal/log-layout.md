@@ -1,5 +1,7 @@
 # Keeping Pebble from rewriting the log
 
+**Overturned.** Pebble is no longer the log: see [one plain log](one-plain-log.md).
+
 **Problem.** Entries can arrive at 50 MB/s, and each is dead a few seconds later, when a snapshot covers it. Every byte that Pebble
 compacts meanwhile competes with the log's syncs for the disk. Each write also has to carry the term, the vote and the sync count.
 The usual place for those is one fixed key, but then every flushed table spans from its entries to that key, so all tables overlap and

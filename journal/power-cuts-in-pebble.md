@@ -1,5 +1,7 @@
 # Power cuts in Pebble
 
+**Overturned.** Pebble is no longer the log: see [one plain log](one-plain-log.md).
+
 **Problem.** With 2 MiB memtables, the log reuses its write-ahead files, so sound old records lie after a torn tail. A write of half a memtable
 or more also takes another path through Pebble. The power-cut test wrote entries of at most 3 kB, and met neither.
 

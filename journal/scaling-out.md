@@ -1,5 +1,7 @@
 # Scaling out
 
+**The waits and the handing over of shards are gone**: see [shared rounds](rounds.md). The findings about real machines stand.
+
 **Problem.** Every door talks to every shard, so the links grow with the square of the nodes, and each carries smaller batches. The target was for nine coordinators to do 2.4 times the best `cycle` rate of three.
 At 2cef4ad they did 2.0 times: 146,000 jobs/s against 73,000, and 330,000 on `commit`. Nine processes on one machine, a core each, had given 1.9 and 2.2.
 
