@@ -38,7 +38,7 @@ func FitWorker(tasks int) (stop func()) {
 // FitCoordinator steers GOMAXPROCS for a process that runs on one or two processors while those are enough, and
 // otherwise on all. At 500 jobs a second, that saves a seventh to nearly a half of its CPU: see journal/rounds.md.
 func FitCoordinator() (stop func()) {
-	return fit(governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85})
+	return fit(governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85, hurry: hurry})
 }
 
 const coordinatorFew = 2
@@ -77,7 +77,7 @@ func fit(g governor) (stop func()) {
 			began, used := time.Now(), cpuTime()
 			select {
 			case <-ticker.C:
-			case <-hurry:
+			case <-g.hurry:
 				want, g.looks, g.busy = all, 0, 0
 				ticker.Reset(look)
 				continue
@@ -108,6 +108,8 @@ type governor struct {
 	comfortable float64
 	// A process that keeps more than this share of its processors busy for one look gets them all back.
 	crowded float64
+	// hurry, unless nil, asks for all processors at once.
+	hurry <-chan struct{}
 	// The looks since the last decision, and the sum of the cores that were busy in them.
 	looks int
 	busy  float64

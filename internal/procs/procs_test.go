@@ -54,3 +54,20 @@ func TestFitKeepsProcessorsForItsTasksAndYieldsToTheEnvironment(t *testing.T) {
 		})
 	}
 }
+
+func TestACoordinatorKeepsOneProcessorUntilItIsHurried(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	runtime.SetDefaultGOMAXPROCS()
+	most := runtime.GOMAXPROCS(0)
+	synctest.Test(t, func(t *testing.T) {
+		hurry := make(chan struct{})
+		defer fit(governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85, hurry: hurry})()
+		synctest.Wait()
+		calm := runtime.GOMAXPROCS(0)
+		hurry <- struct{}{}
+		synctest.Wait()
+		if hurried := runtime.GOMAXPROCS(0); calm != 1 || hurried != most {
+			t.Errorf("it has %d processors, and then %d of %d", calm, hurried, most)
+		}
+	})
+}
