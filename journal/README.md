@@ -11,13 +11,14 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Tables take turns](table-turns.md) | How is a hot table kept from holding up the others? |
 | [Polls and claims](polls-and-claims.md) | How does a job find a waiting slot, and what if its grant is lost? |
 | [Catalog layout](catalog-layout.md) | How are millions of files held in memory? |
-| [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
-| [Merge policy](merge-policy.md) | Which runs are merged together? |
+| [Slabs](slabs.md) | How is a result applied with hardly an allocation? |
+| [Marks](marks.md) | How does a huge drop take effect at once, and hold up nobody? |
+| [Blocks of tokens](token-blocks.md) | What does the catalog keep of tokens that are given out ahead? |
 | [The baseline](baseline.md) | What did the first whole system measure? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
-| [Default shards](default-shards.md) | Why is there one shard for each member? |
+| [Default shards](default-shards.md) | How many shards does a new cluster get? |
 | [Scaling out](scaling-out.md) | Why do nine machines do only 2.3 times the work of three, and what did real machines find? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
@@ -26,6 +27,16 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |
 | [Idle wake-ups](idle-wake-ups.md) | What does an idle coordinator spend its CPU on? |
 
+## Planning merges
+
+| Entry | Question |
+| --- | --- |
+| [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
+| [The first merge policy](merge-policy.md) | Which runs did the first release merge? Overturned. |
+| [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |
+| [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
+| [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
+
 ## Replication
 
 | Entry | Question |
@@ -33,9 +44,12 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Boot recovery](boot-recovery.md) | How does a member with an old or empty disk rejoin safely? |
 | [Raft without waiting for the leader's disk](raft-without-waiting-for-the-leaders-disk.md) | How is one slow disk kept from slowing a shard? |
 | [Election timers](election-timers.md) | Why does Tamp time its own elections? |
-| [Log layout](log-layout.md) | How is Pebble kept from rewriting the log? |
+| [Log layout](log-layout.md) | How did the first release keep Pebble from rewriting its log? |
 | [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
-| [Power cuts in Pebble](power-cuts-in-pebble.md) | Does the log survive a cut at any sync? |
+| [Levels](levels.md) | How does the first release's log replay under new rules? |
+| [Comparing replicas](comparing-replicas.md) | How is a replica that differs noticed before it deletes anything? |
+| [One cluster record](one-cluster-record.md) | How do all shards get the same settings? |
+| [Power cuts in Pebble](power-cuts-in-pebble.md) | Did that log survive a cut at any sync? |
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
@@ -46,23 +60,31 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [One path for every call](one-path-for-every-call.md) | How do sessions, plain calls and HTTP share their checks? |
+| [One round trip](one-round-trip.md) | How does an ingest skip its first call, and where do throttled writers wait? |
+| [A client's cluster, and a lease's store](one-cluster-one-store.md) | What keeps a write from going to the wrong cluster or store? |
 | [Leaving a silent node](leaving-a-silent-node.md) | How is a dead node told from a slow link or a paused client? |
 | [Slots share a frame](slots-share-a-frame.md) | How does a client batch without a timer? |
-| [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
 | [Following changes](following-changes.md) | What does a replica remember for readers that cache a listing? |
 | [Listings without messages](listings-without-messages.md) | Why did listing one busy cell cost most of the commit rate? |
 | [The Python client](python-client.md) | Where does a snapshot's schema come from, and what surprised in pyarrow and DuckDB? |
+| [Input as typed](input-as-typed.md) | How does `tamp put` read input of any size, and what does it refuse? |
 
 ## Files and the store
 
 | Entry | Question |
 | --- | --- |
 | [One merge loop](one-merge-loop.md) | What does it cost for all formats to share a loop? |
+| [Merging sstables by blocks](sstables-by-blocks.md) | Why does Tamp read and write Pebble's blocks itself? |
+| [Merging Parquet by columns](parquet-by-columns.md) | How is Parquet merged without making rows? |
 | [Parquet schemas](parquet-schemas.md) | Where does a schema live, if the coordinator opens no file? |
+| [Parquet marks](parquet-marks.md) | What do a column's values mean, and who checks it? |
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
+| [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
+| [Stamps](stamps.md) | How does a cluster know the store for its own? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
+| [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |
 | [Unneeded objects](unneeded-objects.md) | When may an imported object go? |
 | [Retention and wall clocks](retention-and-wall-clocks.md) | How far is a clock trusted to remove data? |
 | [Removing and replacing files](removing-and-replacing-files.md) | How does a bad file leave its table? |
@@ -72,17 +94,22 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Access control](access-control.md) | How are members and clients checked, at no cost for each job? |
+| [A credential for some tables](a-teams-own-tables.md) | Where is a team's limit checked? |
+| [Reserves](reserves.md) | Who is refused when memory, disk or a shared limit runs short? |
 | [Warnings that became defaults](safe-defaults.md) | Which caveats hid an unsafe default? |
 | [Backup holds](backup-holds.md) | How does a backup keep its files? |
 | [Restoring beside the old cluster](restoring-beside-the-old-cluster.md) | Who may delete what, when two clusters share files? |
+| [Restoring one table](restoring-one-table.md) | How does a table come back from a backup, on the running cluster? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
+| [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |
 
 ## Testing and measuring
 
 | Entry | Question |
 | --- | --- |
 | [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
+| [Checking by file](checking-by-file.md) | How is a history judged once a job may take part of a run? |
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
 | [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
