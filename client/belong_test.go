@@ -1,10 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
@@ -133,6 +138,31 @@ func TestStatusWaitsForANodeThatHasItsSettings(t *testing.T) {
 		time.AfterFunc(3*time.Second, func() { n.State.Store(loaded) })
 		if state, err := c.Status(t.Context()); err != nil || state.GetSettings() == nil {
 			t.Fatal(state, err)
+		}
+	})
+}
+
+func TestAClientFollowsARestoredClusterOnceItsOwnIsGone(t *testing.T) {
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		id := func() uint64 { return must(t, func() (uint64, error) { return c.ClusterID(t.Context()) }) }
+		old, drill := id(), cluster.Nodes[0]
+		drill.State.Store(&tampv1.NodeStatus{Genesis: &tampv1.Genesis{ClusterId: 9, RestoredFrom: tampv1.FormatClusterID(old) + "-20260102T150405.000Z"}})
+		refused, err := status.New(codes.Unavailable, "").WithDetails(&tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER, Successor: true})
+		check(err)
+		drill.Table = func(ctx context.Context) (*tampv1.Table, error) {
+			if metadata.ValueFromIncomingContext(ctx, tampv1.ClusterHeader)[0] != tampv1.FormatClusterID(9) {
+				return nil, refused.Err()
+			}
+			return &tampv1.Table{Id: 9}, nil
+		}
+		cluster.Nodes[1].Table = func(context.Context) (*tampv1.Table, error) { return &tampv1.Table{Id: old}, nil }
+		get := func() (*tampv1.Table, error) { return c.GetTable(t.Context(), "t") }
+		if table := must(t, get); table.GetId() != old || id() != old {
+			t.Fatalf("beside its own cluster, the client went to %d", id())
+		}
+		cluster.Nodes[1].Kill()
+		if table := must(t, get); table.GetId() != 9 || id() != 9 {
+			t.Fatalf("with its own cluster gone, the client is with %d", id())
 		}
 	})
 }

@@ -62,7 +62,7 @@ These are single runs on different machines, except that the second row is of th
 
 Each leader bounds its own queue, and 24 such bounds on one core are seconds of work. Refusing by the queue's length alone failed because a block is credit: its ingests arrive after the
 queue has looked short. The door goes by late ticks and not by slow answers, so that a slow disk, which wants more in flight, is never rationed.
-For clients that do not hold their own writers back, a node spreads each session's retries 5 ms apart.
+For clients that do not hold their own writers back, a node spreads each session's retries 5 ms apart. With the first release's client, 900,000 writers then got 10,800 jobs/s at a p99 of 0.7 s, with no election.
 
 A context that thousands of goroutines share gets 64 copies of its `Done` channel. We took that gain from the skeleton, and did not measure it again.
 
