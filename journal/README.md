@@ -18,6 +18,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
+| [Shared rounds](rounds.md) | How do many shards share syncs and frames, and when does a batch leave? |
 | [Default shards](default-shards.md) | How many shards does a new cluster get? |
 | [Scaling out](scaling-out.md) | Why do nine machines do only 2.3 times the work of three, and what did real machines find? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
@@ -32,7 +33,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
-| [The first merge policy](merge-policy.md) | Which runs did the first release merge? Overturned. |
+| [The first merge policy](merge-policy.md) | Which runs did the first release merge? |
 | [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |
 | [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
@@ -42,8 +43,10 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Boot recovery](boot-recovery.md) | How does a member with an old or empty disk rejoin safely? |
+| [Copies of a data folder](cold-starts.md) | What keeps a copy from harming its original? |
 | [Raft without waiting for the leader's disk](raft-without-waiting-for-the-leaders-disk.md) | How is one slow disk kept from slowing a shard? |
 | [Election timers](election-timers.md) | Why does Tamp time its own elections? |
+| [One plain log](one-plain-log.md) | Why does a node keep one log, in plain files? |
 | [Log layout](log-layout.md) | How did the first release keep Pebble from rewriting its log? |
 | [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
 | [Levels](levels.md) | How does the first release's log replay under new rules? |

@@ -45,7 +45,7 @@ func (c *unneededListCmd) Run(ctx context.Context, out *console) error {
 			return printJSONLines(out.stdout, parts)
 		}
 		if files == 0 {
-			fmt.Fprintln(out.stderr, "No unneeded objects found. One is listed a delete delay after it leaves its table.")
+			fmt.Fprintln(out.stderr, "No unneeded objects found. One is listed a delete delay after it leaves its table, and after any backups made before then are gone.")
 		}
 		w := bufio.NewWriter(out.stdout)
 		for _, part := range parts {
