@@ -19,7 +19,7 @@ files, and a cell may hold a single run, so nothing may be paid for each cell ei
 - A reservation was one span in a second, small tree. It is now bits in a bitmap: see [following the bottleneck](following-the-bottleneck.md).
 - A page is its own snapshot form, so saving and loading decode nothing.
 - A grant carries its inputs packed. The client's own stream expands them, off the step loop.
-- Trees are copied when a reader asks, not after each batch. The design had them published before the
+- Trees are copied when a reader asks, not after each batch. The first plan had them published before the
   acknowledgement; since a read runs on the loop after its ReadIndex anyway, taking the copy there gives
   the same answer, and a table that nobody reads never pays for copy-on-write.
 - Verdicts are 16 bytes in pages indexed by the token's counter. Garbage is a packed log for each table.

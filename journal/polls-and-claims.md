@@ -28,7 +28,7 @@ From 1, it [made starts late on slow disks](a-late-start.md#a-fault-found-on-the
 **Liveness.** A job goes to the session heard most recently, and never to one silent for 600 ms. A frozen
 worker can still take a job in that window; `docs/guarantees.md` says so.
 
-**Listings are not on the session stream**, as the design had them. A million files would stand in front
+**Listings are not on the session stream**, as the first plan had them. A million files would stand in front
 of results, and a stream of its own gives each listing gRPC's flow control for nothing.
 
 ## Measured against backoff
