@@ -45,7 +45,7 @@ A further session to each node takes the commits of the shards that it says it l
 | The same with flushes of 200, once | 17.7 | 19.0 |
 | The same with 1,200 writers, once | 5.0 | 2.4 |
 
-That is about a tenth on separate machines, where a skeleton of the design had gained a quarter. Those runs were bound by latency: the nodes used 3.5 cores each, and the log spent nine tenths of its
+That is about a tenth on separate machines, where a skeleton program had gained a quarter. Those runs were bound by latency: the nodes used 3.5 cores each, and the log spent nine tenths of its
 time in syncs of 5 ms. With the data in memory the rate was 26,000. The last row is unexplained: its nodes were nearly idle, as if a disk had stalled, and it was not repeated.
 
 ## A crowd of writers

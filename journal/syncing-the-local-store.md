@@ -3,14 +3,14 @@
 **Overturned in part.** Small new objects now share a journal's sync, and every file is synced before it has a name: see [real files](real-files.md).
 
 **Problem.** versitygw never syncs, so a power cut could lose a file that the catalog lists. Its DELETE also removes empty folders, which fails a PUT
-beside it (0.1 to 0.4% of PUTs in the design study's loop). Every job ends in one PUT, so the fix is on the main job's path.
+beside it (0.1 to 0.4% of PUTs in a prototype's loop). Every job ends in one PUT, so the fix is on the main job's path.
 
 All figures are from 16 cores shared with other work (load average 15 to 25), ext4 without a journal, 600 clients. Each is one run.
 
 | Sync | PUTs/s | Beside `dd` | Whole jobs/s, in pairs with the row below |
 | --- | --- | --- | --- |
 | None | 17,705 / 18,509 | | |
-| The file and every folder above it (the study's wrapper) | 6,428 / 4,608 | | |
+| The file and every folder above it (the prototype's wrapper) | 6,428 / 4,608 | | |
 | One `syncfs` for all writes that are waiting (f2ec926) | 10,122 / 9,945 | 7,057 / 6,758 | 2,153 / 1,880 / 2,038 / 1,879 / 2,290 |
 | **The file and its folder; higher folders only when new** | 5,699 / 8,631 | 4,857 / 5,380 | 1,906 / 1,766 / 1,969 / 1,749 / 1,759 |
 
