@@ -173,3 +173,21 @@ func BenchmarkLongestApply(b *testing.B) {
 		}
 	}
 }
+
+// A replica that loads a snapshot counts from scratch, and must agree with one that counted as it went.
+func TestTheFirstRunAfterAMarkOverlaysNothing(t *testing.T) {
+	const runs = 3 * tidyRunsPerEntry
+	c := &backedUp{Catalog: New(0, 1, nil)}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	c.fill(runs, runs)
+	req, _ := c.ingestInto([]Cell{{}})
+	c.do(dropOf(c, &tampv1.Cells{}), commitOf(req))
+	if !c.Tidying() {
+		t.Fatal("the drop left no mark")
+	}
+	c.Catalog = reloaded(t, c.Catalog)
+	c.finishTidying()
+	if info := c.Table("t").Info(); info.GetRuns() != 1 || info.GetOverlaidRows() != 0 {
+		t.Errorf("%d runs are left, with %d overlaid rows", info.GetRuns(), info.GetOverlaidRows())
+	}
+}

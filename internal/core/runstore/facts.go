@@ -149,5 +149,5 @@ func (p *PairCounter) See(newestWins bool, cell Cell, bytes uint64, facts *Facts
 	p.cell, p.weight, p.begun = cell, weight, true
 }
 
-// Interrupt keeps the next run from pairing with the last.
-func (p *PairCounter) Interrupt() { p.weight = Weight{} }
+// Interrupt makes the next run count as the oldest of its cell: it is in no pair, and overlays nothing.
+func (p *PairCounter) Interrupt() { p.weight, p.begun = Weight{}, false }
