@@ -14,6 +14,21 @@ A drop was one apply. Every window of a million runs took 216 ms, and a shard th
 | Cut whole pages out of the tree | Not built. 2 million runs are over 100,000 pages, each a deletion from the tree, and their totals still need reading. |
 | Marks | Chosen. The longest entry on 2 million runs was 4 to 11 ms, on a busy machine (`BenchmarkLongestApply`). The whole drop takes about half a second. |
 
+## What another table sees
+
+The aim is that no other table's commit waits over 25 ms, and **it is not always met**. These are the longest waits of a table that takes an ingest every 10 ms, beside one of
+a million cells of two runs, in the same shard. Each is the range of three runs, in ms. With nothing else going on, it was up to 21.
+
+| Change | Before marks, quiet machine | With marks, quiet machine | Today, busy machine |
+| --- | --- | --- | --- |
+| Altering | 1,729 to 1,781 | 103 to 143 | 22 to 49 |
+| Forcing a merge | 202 to 487 | 65 to 103 | 6 to 19 |
+| Dropping | 1,539 to 1,720 | 24 to 87 | 25 to 50 |
+| A cutoff over a million partitions | 1,834 to 2,048 | 5 to 61 | Not measured |
+
+Before marks the leader changed in every run, and with them in none. The last column follows three more changes: the planner scans in smaller steps, an entry tidies half as many runs,
+and a coordinator that is resting on one processor asks for the rest as soon as its loop stays busy. It used to take 100 ms to notice.
+
 ## What it costs
 
 - The table's totals lag until the mark is tidied. Exact ones would need totals in each page, on every commit's path, for the sake of a few seconds.
