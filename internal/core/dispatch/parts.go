@@ -59,11 +59,12 @@ func (d *Dispatcher) RoundEnded(m *catalog.Merge) { d.idleMerges = append(d.idle
 
 // planNextRound plans the next step of some merges that are between rounds.
 func (d *Dispatcher) planNextRound() {
-	const filesPerStep = 16384
+	// The first limit keeps the step short, and the second keeps its entry small even if keys are long.
+	const filesPerStep, bytesPerStep = 16384, 1 << 20
 	if len(d.idleMerges) > 0 {
 		maps.DeleteFunc(d.tidied, func(id uint64, _ bool) bool { return d.catalog.Merge(id) == nil })
 	}
-	for files := 0; len(d.idleMerges) > 0 && files < filesPerStep; d.idleMerges = d.idleMerges[1:] {
+	for files, bytes := 0, 0; len(d.idleMerges) > 0 && files < filesPerStep && bytes < bytesPerStep; d.idleMerges = d.idleMerges[1:] {
 		m := d.catalog.Merge(d.idleMerges[0])
 		if m == nil || !m.BetweenRounds() {
 			continue
@@ -84,6 +85,7 @@ func (d *Dispatcher) planNextRound() {
 		for _, run := range m.Runs() {
 			files += int(run.Facts().Files)
 		}
+		bytes += round.SizeVT()
 		step := &wire.MergeStep{Table: m.Table.ID(), Merge: m.ID(), Round: round}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 	}

@@ -208,7 +208,10 @@ func (l *leader) appendLives(requests []request) []request {
 func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
 	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
-	for _, r := range l.claims[:n] {
+	served := 0
+	// The grant that starts a large merge lists its parts, so grants are limited in bytes too. Other claims wait for the next entry.
+	for bytes := 0; served < n && bytes < entryLimit.Bytes; served++ {
+		r := l.claims[served]
 		claim := r.command.GetClaim()
 		if l.declined.has(claimID(claim)) {
 			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
@@ -227,8 +230,9 @@ func (l *leader) appendGrants(requests []request) []request {
 		}
 		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
 		requests = append(requests, r)
+		bytes += grant.GetRound().SizeVT()
 	}
-	l.claims = slices.Delete(l.claims, 0, n)
+	l.claims = slices.Delete(l.claims, 0, served)
 	return requests
 }
 
