@@ -15,6 +15,10 @@ import (
 // may ignore cut keys although it says otherwise.
 const maxCutRounds = 3
 
+// A round is logged as one command, so it must stay well below the largest message between members. One that
+// would be larger uses fewer cut keys, and leaves the others to later rounds.
+const maxRoundBytes = 4 << 20
+
 // A partPlanner divides a merge into jobs. See catalog.Merge for why they are safe.
 type partPlanner struct {
 	policy *tampv1.Policy
@@ -93,9 +97,15 @@ func (d *Dispatcher) planNextRound() {
 
 // round returns the cuts that are needed or, if there are none, the packs.
 func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
-	for i := range islands {
-		if p.mayCut && !p.spares(&islands[i]) {
-			parts = append(parts, p.cuts(&islands[i])...)
+	for spacing := 1; p.mayCut; spacing *= 2 {
+		parts = nil
+		for i := range islands {
+			if !p.spares(&islands[i]) {
+				parts = append(parts, p.cuts(&islands[i], spacing)...)
+			}
+		}
+		if (&wire.MergeRound{Parts: parts}).SizeVT() <= maxRoundBytes || spacing > maxRunFiles {
+			break
 		}
 	}
 	if len(parts) == 0 {
@@ -158,8 +168,9 @@ func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
 }
 
 // cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of
-// them there, since the key ranges of files are all that is known of how the keys are spread.
-func (p *partPlanner) cuts(island *catalog.Island) (parts []*wire.Part) {
+// them there, since the key ranges of files are all that is known of how the keys are spread. The cuts are
+// spacing times as far apart as jobs need.
+func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.Part) {
 	jobs := p.jobsIn(island.Bytes, island.PackedBytes)
 	if jobs <= 2 || len(island.Files) == 1 {
 		return nil
@@ -180,7 +191,7 @@ func (p *partPlanner) cuts(island *catalog.Island) (parts []*wire.Part) {
 		return []*wire.Part{largest.InPlace(nil)}
 	}
 	var keys [][]byte
-	step, seen := max(1, int(float64(counts[guide])/jobs)), 0
+	step, seen := spacing*max(1, int(float64(counts[guide])/jobs)), 0
 	for _, f := range island.Files {
 		if f.Position == guide {
 			if seen > 0 && seen%step == 0 {

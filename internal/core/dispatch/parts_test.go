@@ -42,3 +42,21 @@ func TestRoundsOfManyMergesAreDecidedAFewAtATime(t *testing.T) {
 		t.Errorf("%d of %d rounds were decided", decided, merges)
 	}
 }
+
+// Each file that spans a whole island is given all of the island's cut keys.
+func TestOneRoundOfCutsStaysSmallWhateverItsKeys(t *testing.T) {
+	const files, wideRuns = 4000, 39
+	key := func(n int) string { return fmt.Sprintf("%0120d", n) }
+	island := catalog.Island{Bytes: (files + wideRuns) << 30}
+	for run := range uint64(wideRuns) {
+		island.Files = append(island.Files, catalog.FileOutline{Position: 2 + run, MinKey: key(0), MaxKey: key(files)})
+	}
+	for n := range files {
+		island.Files = append(island.Files, catalog.FileOutline{Position: 1, MinKey: key(n), MaxKey: key(n)})
+	}
+	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true}
+	round := &wire.MergeRound{Parts: p.round([]catalog.Island{island})}
+	if len(round.Parts) != wideRuns || round.SizeVT() > 4<<20 {
+		t.Errorf("the round has %d parts in %d bytes", len(round.Parts), round.SizeVT())
+	}
+}
