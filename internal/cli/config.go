@@ -73,7 +73,7 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 
 type configSetCmd struct {
 	settingFlags    `group:"Changes"`
-	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Restart the workers afterwards."`
+	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Workers follow the move by themselves."`
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
 	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
