@@ -128,8 +128,12 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 	if err != nil {
 		return err
 	}
-	if !r.marked || !in.Complete() {
+	if !r.marked {
 		return r.mark(ctx, vault, in)
+	}
+	if !in.Complete() {
+		// It was on offer, so an operator may have deleted it on purpose. Making it again would undo that.
+		return r.fail(ctx, id, errors.New("it went from the store just as it was finished"))
 	}
 	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
 	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
@@ -142,7 +146,6 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 
 // mark makes the running backup complete in the store, if all its parts are saved.
 func (r *registrar) mark(ctx context.Context, vault *Vault, in Info) error {
-	r.marked = false
 	if !in.hasParts() || len(in.saved) < int(in.Shards) && !in.marked {
 		return nil
 	}

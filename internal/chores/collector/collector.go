@@ -58,6 +58,9 @@ func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (
 
 func (c *collector) since(t time.Time) time.Duration { return c.env.Now().Sub(t) }
 
+// workSince returns how much of a step counts as work, for the rest that follows it.
+func (c *collector) workSince(start time.Time) time.Duration { return min(c.since(start), maxStepWork) }
+
 // mayDelete reports whether what this view of the catalog calls garbage can be acted on. A shard that has just lost
 // history may have forgotten an export, and has no stamp until it has asked the store.
 func mayDelete(c *catalog.Catalog) bool {

@@ -260,37 +260,33 @@ type fullSweep struct {
 	busy  time.Duration
 	ended time.Time
 	// The shard's activity when the latest pass began, and how many passes in a row found the same.
-	activity activity
+	activity uint64
 	quiet    int
-}
-
-// An activity changes whenever a lease opens or closes, which is what can make an orphan.
-type activity struct {
-	lastCounter uint64
-	openLeases  int
 }
 
 func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	var (
 		root, folder string
 		shard        uint32
-		now          activity
+		activity     uint64
+		stopped      bool
 	)
 	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
 		root, folder, shard = c.Settings().GetRoot(), c.Folder(), c.Shard()
-		now = activity{c.LastCounter(), c.OpenLeases()}
+		activity, stopped = c.Activity(), !mayDelete(c) || c.AfterColdStart() || len(c.Diverged()) > 0
 	})
 	if store == nil {
 		return minSweepRest, err
 	}
 	if s.after == "" {
-		if now != s.activity || now.openLeases > 0 {
+		// A pass that could delete nothing is no sign that there is nothing to delete.
+		if activity != s.activity || stopped {
 			s.quiet = 0
 		}
 		if s.since(s.ended) < max(minSweepRest<<s.quiet, restFactor*s.busy) {
 			return 2 * idleRest, nil
 		}
-		s.activity, s.busy = now, 0
+		s.activity, s.busy = activity, 0
 	}
 
 	start, seen := s.env.Now(), NewSeen(root)
@@ -301,9 +297,9 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	s.busy += s.since(start)
+	s.busy += s.workSince(start)
 	if s.after = after; after != "" {
-		return s.since(start), nil
+		return s.workSince(start), nil
 	}
 	s.ended, s.quiet = s.env.Now(), min(s.quiet+1, maxQuietTwice)
 	return 2 * idleRest, s.abortUploads(ctx, store, root, folder)

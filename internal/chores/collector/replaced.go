@@ -19,6 +19,8 @@ const (
 	heldRest = 10 * time.Second
 	// A pass over held files or over the store is followed by a rest this many times as long.
 	restFactor = 10
+	// A step that took longer than this met a pause, an outage or a jump of the clock, which earn no rest.
+	maxStepWork = 15 * time.Second
 )
 
 // replaced is a chore that deletes the files which merges and drops removed from tables.
@@ -84,7 +86,7 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	if err := r.carryOut(ctx, store, round); err != nil {
 		return 0, err
 	}
-	if r.busy += r.since(start); r.cursor != (Cursor{}) {
+	if r.busy += r.workSince(start); r.cursor != (Cursor{}) {
 		return 0, nil
 	}
 	rest := max(heldRest, restFactor*r.busy)

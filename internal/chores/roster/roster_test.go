@@ -282,3 +282,21 @@ func TestAStoreThatLosesABackupJustAfterItIsAcknowledgedIsNoticed(t *testing.T) 
 		c.wantTrouble("rolled back")
 	})
 }
+
+func TestABackupThatIsDeletedJustAsItIsFinishedIsNotMadeAgain(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		hold, err := c.Step(c.Context(), 0, backup.Begin(c.genesis, 1, time.Now()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		id := backup.IDOf(hold)
+		for in := (backup.Info{}); !in.Complete(); in, _ = c.vault().Find(c.Context(), id) {
+			time.Sleep(time.Millisecond)
+		}
+		c.deleteBackup(id)
+		time.Sleep(time.Minute)
+		if in, _ := c.vault().Find(c.Context(), id); in.Complete() || c.status().BackupFailure == "" {
+			t.Errorf("the store has %+v, and the failure is %q", in, c.status().BackupFailure)
+		}
+	})
+}

@@ -64,6 +64,9 @@ func (c *Catalog) endEntry() {
 }
 
 func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
+	if cmd.GetStamp() == nil && cmd.GetBackup() == nil {
+		c.activity++
+	}
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Result:
 		return c.commit(cmd.GetOwner(), op.Result)

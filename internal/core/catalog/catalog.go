@@ -92,6 +92,7 @@ type Catalog struct {
 	images         btree.Map[uint64, *Image] // Of the tables that are not in stale.
 	stale          []*Table
 	staleGoal      int    // How many the last Prepare left, or 0 after a Freeze.
+	activity       uint64 // See Activity.
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer

@@ -112,5 +112,6 @@ func (im *Image) LiveFiles(yield func(*tampv1.File) bool) {
 	})
 }
 
-// LastCounter returns the counter of the last token that was issued.
-func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
+// Activity changes with each command that this process applies, apart from those that chores log in an idle shard.
+// It is a hint for when to sweep, and no part of the replicated state.
+func (c *Catalog) Activity() uint64 { return c.activity }

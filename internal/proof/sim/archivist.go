@@ -61,8 +61,6 @@ func (a archivist) act(ctx context.Context) {
 		switch {
 		case saved == nil || !in.Complete() && !in.Claimed():
 			// The keepers tidy what is left of a backup, and put back the parts of one that still runs.
-		case a.weather.healed && a.stillRuns(in.ID):
-			// The keepers would make it again, and deleting each try at once could keep it running for ever.
 		case a.weather.healed || a.oneIn(20):
 			saved.exported = false
 			_ = a.vault.Delete(ctx, in)
@@ -71,11 +69,6 @@ func (a archivist) act(ctx context.Context) {
 			saved.exported = true
 		}
 	}
-}
-
-func (w *world) stillRuns(id backup.ID) bool {
-	h := w.leaderOf(w.groups[catalog.BackupShard])
-	return h == nil || backup.IDOf(catalog.RunningBackup(h.shard.Catalog().Backups())) == id
 }
 
 // reviewBackups follows a change to one of the coordinators' own objects.
