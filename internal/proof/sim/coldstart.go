@@ -17,7 +17,9 @@ func (w *world) awaitColdStarts() {
 	}
 	// The pause begins with a shard's first entry, so it is timed from when every shard has a leader.
 	w.await(resumeWithin, func() string {
-		if slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
+		// A leader whose disk has stalled may not yet have logged that its start was cold.
+		stalled := slices.ContainsFunc(w.nodes, func(n *node) bool { return w.now < n.stalledUntil+500*ms })
+		if stalled || slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
 			return "a shard lacks a leader"
 		}
 		return ""
