@@ -84,17 +84,21 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := c.replaceRuns(t, run.Span(), rest)
 	c.observer.Freed(t, run.Span(), left)
-	if len(rest) == 0 && len(left) > 0 {
+	if len(left) > 0 {
 		c.noteWritten(t, run.Cell)
 	}
 	return nil
 }
 
-// noteWritten has a cell's newest run say that the cell changed in this version, for want of a new run to say so.
+// noteWritten has a cell's newest run say that the cell changed in this version. An older run would not do:
+// it can be merged to nothing while newer ones stay, and the cell's "written" would fall back.
 func (c *Catalog) noteWritten(t *Table, cell Cell) {
 	run := t.runs.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
-	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
 	facts := run.Facts()
+	if facts.Written == t.version {
+		return
+	}
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
 	facts.Written = t.version
 	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.AppendFiles(nil))))
 }
