@@ -94,7 +94,7 @@ func (b *bench) createTables(ctx context.Context) error {
 func (b *bench) createTable(ctx context.Context, t *table, format string) error {
 	// Files that are listed before any worker polls are a backlog that must not be refused.
 	policy := &tampv1.Policy{FanIn: uint32(b.fanIn)}
-	if b.scenario.preloads {
+	if b.scenario.preloads || b.overwrites() {
 		policy.MaxBacklogRuns, policy.MaxBacklogBytes = math.MaxInt32, math.MaxInt64
 	}
 	made, err := b.cluster.client(t.index).CreateTable(ctx, &tampv1.TableSpec{Name: t.name, Format: format, Policy: policy})
