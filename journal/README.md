@@ -14,7 +14,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Slabs](slabs.md) | How is a result applied with hardly an allocation? |
 | [Marks](marks.md) | How does a huge drop take effect at once, and hold up nobody? |
 | [Blocks of tokens](token-blocks.md) | What does the catalog keep of tokens that are given out ahead? |
-| [The baseline](baseline.md) | What did the first whole system measure? |
+| [The reference and the baseline](baseline.md) | What are gains measured against? |
+| [The first release's runs](first-release/performance.md) | What did it measure, [on up to nine machines](first-release/scaling.md) and [at 20 million files](first-release/design-tier.md)? |
 | [Following the bottleneck](following-the-bottleneck.md) | Which changes won the commit rate, in what order? |
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |

@@ -26,7 +26,7 @@ So the first release ran at 0.30 to 0.35 of the peer with 6,000 writers, and at 
 **Problem.** A gain needs something fixed to be measured against. The tag `baseline`, commit ec89e15, is the first whole system, with one shard.
 
 These runs are metadata only, with default settings, on 16 cores of a virtual machine that ran nothing else. They alternated with 2d31d6a, whose
-figures and ratios are in [performance](../docs/performance.md#against-the-baseline). All were verified, with a write amplification of 1.
+figures and ratios are in [performance](first-release/performance.md#against-the-baseline). All were verified, with a write amplification of 1.
 
 | Scenario | Jobs/s | Commit p99, ms | Start p99, ms | Coordinators' CPU, µs a job |
 | --- | --- | --- | --- | --- |

@@ -67,5 +67,5 @@ With three shards a leader's loop was 80% busy between collections. During one, 
 | Ask for huge pages from inside the program | Go offers no call for it, and one would have to find the heap's addresses behind the runtime's back. It is a setting of the machine in the sizing guide. |
 | **Stop copying garbage that is not yet due** | Once deleting began, at minute 10, the p99 went back to 300 to 500 ms. Each deletion copied the rest of its table's last chunk, and the next job copied it again. |
 
-[The final runs](../docs/design-tier.md) had six shards. We began the soak on small pages, hoping to need no setting, and stopped it after 47 windows with a median of 150 ms and three misses.
+[The final runs](first-release/design-tier.md) had six shards. We began the soak on small pages, hoping to need no setting, and stopped it after 47 windows with a median of 150 ms and three misses.
 On huge pages, straight after and on the same machines, the same minutes had a median of 63. An hour earlier they had had 22, so we suspected the changes for saturation. Alternating runs cleared them: the machines had slowed.

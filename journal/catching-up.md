@@ -50,4 +50,4 @@ and Raft sent them again behind the useless ones, so the link stayed full. Heart
 | **The shards divide one window of 32 MiB** | Nothing is dropped. With 64 shards, one shard can send only 512 KiB for each round trip. |
 
 With that, the same run took 20 s, and the member lost a leader once. That is one run on each side, and we did not count the dropped messages.
-An attempt to show it more cheaply, by pausing a member of a small cluster for 20 s, showed nothing: it caught up by snapshots in 2 s either way. [The design tier](../docs/design-tier.md) has the final runs.
+An attempt to show it more cheaply, by pausing a member of a small cluster for 20 s, showed nothing: it caught up by snapshots in 2 s either way. [The design tier](first-release/design-tier.md) has the final runs.

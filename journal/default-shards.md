@@ -12,7 +12,7 @@ The default was one shard. A shard's step loop runs on one core and was the bott
 
 We chose the second. The rule is in `client/init.go`; a restore keeps the backup's number.
 
-Measured later on three separate machines of 8 cores, at 2cef4ad and with [the curve's commands](../docs/scaling.md#the-scaling-curve), as medians of three runs:
+Measured later on three separate machines of 8 cores, at 2cef4ad and with [the curve's commands](first-release/scaling.md#the-scaling-curve), as medians of three runs:
 
 | Shards | `cycle`, jobs/s | Cores busy in each coordinator | `commit`, jobs/s |
 | --- | --- | --- | --- |

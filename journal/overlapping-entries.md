@@ -54,7 +54,7 @@ These are of groups: be25f4f against all that was on main afterwards.
 
 So cold tables may pay 1 to 4 ms beside a hot one. They paid 1 to 15 in three pairs with 2b8155a.
 
-**The ratio moves with the machine.** PostgreSQL did 25,000 to 33,000 jobs/s while we compared single changes, which put `commit` above 3 times. In [the reported rounds](../docs/performance.md#against-postgresql)
+**The ratio moves with the machine.** PostgreSQL did 25,000 to 33,000 jobs/s while we compared single changes, which put `commit` above 3 times. In [the reported rounds](first-release/performance.md#against-postgresql)
 it mostly did 37,000, so the goal of 3 is not shown. In one series of 556b75e the host took cores away, and three runs fell to between a quarter and a little over half of their usual rate.
 The door changed after the reported rounds, at no cost to `commit`: six pairs had medians of 112,800 for 785a7ce and 113,700 for 033eaa9.
 

@@ -6,7 +6,7 @@
 At 2cef4ad they did 2.0 times: 146,000 jobs/s against 73,000, and 330,000 on `commit`. Nine processes on one machine, a core each, had given 1.9 and 2.2.
 
 **Choice.** [At saturation](../docs/architecture.md#rounds-and-pacing), send fewer and larger messages (de1816e), and let a slow member hand its shards over (211770c).
-Nine now do [2.3 times](../docs/scaling.md#the-scaling-curve) the work of three, on other and quicker machines. **The target is still missed.**
+Nine now do [2.3 times](first-release/scaling.md#the-scaling-curve) the work of three, on other and quicker machines. **The target is still missed.**
 
 ## Where the rest went
 

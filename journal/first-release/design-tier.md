@@ -1,4 +1,6 @@
-# The design tier
+# The design tier, at the first release
+
+These runs had a lighter workload than today's: a job's ten files in one call, and keys of 16 bytes. [Performance](../../docs/performance.md) has the current figures.
 
 100,000 tables, 20 million live files, 20,000 slots, 20,000 jobs/s with their ingests, and 10,000 listings a second, metadata only. Three coordinators and the lab each had one of [these machines](scaling.md).
 
@@ -8,11 +10,11 @@
 echo always > /sys/kernel/mm/transparent_hugepage/enabled    # on each coordinator
 tamp init a:7400,b:7400,c:7400 --shards 6 --metadata-only
 tamp-lab bench scale --cluster a:7400,b:7400,c:7400 --duration 32m --json > soak.json
-scripts/plot-soak < soak.json > docs/soak.svg    # for a running cluster, first fill in each window's disk_mib
+scripts/plot-soak < soak.json > journal/first-release/soak.svg    # for a running cluster, first fill in each window's disk_mib
 ```
 
 Once deleting had begun, one node was killed and started with an empty folder. It has caught up when each shard has applied what another node had a second before.
-After the load, all were killed, their page caches were dropped, and they were started again. Each run below kept the full rate with no throttling, and passed [its checks](lab.md#checks).
+After the load, all were killed, their page caches were dropped, and they were started again. Each run below kept the full rate with no throttling, and passed [its checks](../../docs/lab.md).
 
 ![Commit p99, memory, the data folder and files over 32 minutes](soak.svg)
 
@@ -31,7 +33,7 @@ After the load, all were killed, their page caches were dropped, and they were s
 
 The soak's 19 s is read from the nodes' status; its first shard took 5 s. The other restarts are timed by creating 64 tables. A restart's time depends on how much log follows the snapshots.
 
-With six shards and small pages, 3 windows of 47 missed, at worst 291 ms; that run, of 785a7ce, was stopped there. [Go's collector is the cause](../journal/big-state.md#slow-windows-were-gos-collections).
+With six shards and small pages, 3 windows of 47 missed, at worst 291 ms; that run, of 785a7ce, was stopped there. [Go's collector is the cause](../big-state.md#slow-windows-were-gos-collections).
 
 The margin is small, and depends on the machines, which grew slower over these two hours. In the runs below, e836e1f did no better than the final code. The first window, in which the load begins, missed in two of the six.
 
