@@ -300,8 +300,9 @@ func TestStoreOutageCausesNoRetryStormAndEndsByItself(t *testing.T) {
 				}
 			}
 		}
+		// A busy session sends its frames a millisecond apart, so polls that miss one frame leave in the next.
 		since := time.Now()
-		if calls := r.calls(t, slots+1); len(calls["poll"]) != slots || time.Since(since) != 0 {
+		if calls := r.calls(t, slots+1); len(calls["poll"]) != slots || time.Since(since) > time.Millisecond {
 			t.Fatalf("%d slots polled within %v of a success, want all at once", len(calls["poll"]), time.Since(since))
 		}
 	})
