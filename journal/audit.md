@@ -404,7 +404,7 @@ None had a violation or lost a healthy lease. **None averaged 500 jobs/s**; each
 | 033eaa9, 500 jobs/s: 3 replicas with TLS, and 5 | 2 | 22 | 131,273 | 0 |
 | 033eaa9, saturated as above, 37,552 jobs/s | 1 | 6 | 2,253,957 | 0 |
 
-On separate machines, two clusters shared the coordinators' 2 cores and [their faults](../docs/testing.md#on-separate-machines): an open one under chaos, and one with TLS under the recorder. Both were offered 500 jobs/s of 4 inputs.
+On separate machines, two clusters shared the coordinators' 2 cores and their faults: an open one under chaos, and one with TLS under the recorder. Both were offered 500 jobs/s of 4 inputs.
 
 | Commit | Chaos: replicas, seed | Jobs/s | Violations | Recorder: replicas | Jobs/s | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -414,6 +414,19 @@ On separate machines, two clusters shared the coordinators' 2 cores and [their f
 | 535299f, with only clock jumps and a power loss of all | 5, 1548707260 | 323 | 0 | 3 | 395 | **1 late start**, 1.01 s; the orphans went in time |
 | 033eaa9 | 5, 2167334229 | 499 | 0 | 3, metadata only | 519 | 0 |
 | 033eaa9 | 3, 1559910078 | 499 | 0 | 5, metadata only | 521 | 0 |
+
+These were the faults, with the stalls that chaos saw on 033eaa9.
+
+| Fault | Longest stall of commits, 3 replicas | 5 replicas |
+| --- | --- | --- |
+| One machine loses power, and its unsynced writes, for 6 s | under 0.5 s | under 0.5 s |
+| The same, silently | under 0.5 s | under 0.5 s |
+| One is cut off from its peers for 10 s | under 0.5 s | under 0.5 s |
+| One can hear its peers but not reach them, for 10 s | 0.8 s | under 0.5 s |
+| One disk does 20 operations a second, for 15 s | under 0.5 s | under 0.5 s |
+| One clock jumps 2 hours ahead, and another 2 hours back | under 0.5 s | under 0.5 s |
+| All lose power, for 8 s | 9.2 s | 9.3 s |
+| A machine is destroyed, and an empty one takes its address 70 s later; of five, another loses power meanwhile | 0.5 s | under 0.5 s |
 
 In the first and fourth, two loads of real files were more than the store's disk could sync. That was our mistake in the first, and repeated on purpose in the fourth.
 Only the first late start was traced to the starved format. The others fit it, and on 033eaa9 none of 14,769 starts there took 1 s, with or without a fault.
