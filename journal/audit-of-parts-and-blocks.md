@@ -83,3 +83,19 @@ a power loss of the store; one of every coordinator; and one that came back with
 
 The 45 reproductions of the first release's faults that need only the command and Python were run against e82d0d0. 42 passed. The other three stop where Tamp now refuses, as it should:
 half a surrogate pair, a renamed Parquet column, and an override from a stale disk. Each of the new log's four syncs was also removed in turn, and each removal failed a test.
+
+## A second reading of the changed checks
+
+A model that had written none of them read those changes, and ran nothing. It found the cold start's, the stall's and the incomplete backups' as strict as before. These are weaker than the promises, and are still to be tightened,
+so a clean run says less about them than it should. None concerns acknowledged data.
+
+| Check | How it is too loose |
+| --- | --- |
+| A failing table's backoff | It counts 20 failures over all tables and workers, where the product needs 20 in a row for one worker. It excuses promise 7 too, and ignores sound idle workers. |
+| Promise 7 | Any removal excuses every job of its cell, and any failed part its merge. |
+| Promise 9 in a divided cell | Any later ingest restarts other jobs' clocks. |
+| Promise 14's count of files | It is looser than the promise where the target size is above the full size. |
+| Settling | It allows five more minutes without checking that slots are busy, and adds two slots. |
+| Garbage | It excuses exported tables' backups, and objects that were once deleted before an override. Promise 11 has neither exception. |
+
+Promise 9 itself now excuses the backoff of a *table* that keeps failing. So a sound job in such a table has lost its bound, which is the price of not delaying the other tables.
