@@ -16,8 +16,12 @@ import (
 
 func TestMetricsAreWellFormedAndHoldAllThatTheRulesAndTheGuideName(t *testing.T) {
 	n := servertest.Start(t, 1, 2, 1, nil)[0]
-	before := expect(t, n, http.StatusOK, `tamp_leader{shard="1"} 1`, "GET", "/metrics", "")
-	for i := range 20 {
+	var before string
+	for i := range 30 {
+		// Some series appear only once their shard serves, which the first tables wait for.
+		if i == 10 {
+			before = expect(t, n, http.StatusOK, `tamp_leader{shard="1"} 1`, "GET", "/metrics", "")
+		}
 		if _, err := n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}); err != nil {
 			t.Fatal(err)
 		}
