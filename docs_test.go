@@ -74,7 +74,12 @@ func TestRelativeLinksResolve(t *testing.T) {
 
 func TestEveryTestThatAPageNamesExists(t *testing.T) {
 	var sources []byte
+	var pages []string
 	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		// The journal describes the past, so it may name tests that are gone.
+		if filepath.Ext(path) == ".md" && !under(path, "journal", "dist") {
+			pages = append(pages, path)
+		}
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
 		}
@@ -82,7 +87,6 @@ func TestEveryTestThatAPageNamesExists(t *testing.T) {
 		sources = append(sources, text...)
 		return err
 	})
-	pages, _ := filepath.Glob("docs/*.md") // The pattern is valid.
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("found %d pages: %v", len(pages), err)
 	}

@@ -103,4 +103,4 @@ That adds 45 ms for 300 MB of 100 kB entries, and 170 ms for entries of 1 kB, fr
 
 - Whether the disk stalled in that second. The probes came later, and a seed fixes the faults but not the timing. The audit's seed gave late starts here only under a stalled disk, and not at the same moment.
 - Whether starvation alone did it. It came within 274 ms of the bound here, and the audit's neighbours were real programs, not spinners.
-- Whether Tamp has a rare stall of its own that these runs never met. If one comes, [the probes](../docs/chaos.md#who-was-held-up) will say who waited for what.
+- Whether Tamp has a rare stall of its own that these runs never met. If one comes, [the probes](../internal/proof/chaos/README.md#who-was-held-up) will say who waited for what.

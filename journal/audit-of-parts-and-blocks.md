@@ -4,7 +4,7 @@
 Two seeds of earlier commits found a small miss of promise 14, which is not fixed. See [what is open](#what-is-open).
 
 A model that wrote none of the coordinator, the clients or the formats made it. It is no person's review. That model did write the checker's new rules, the simulator's and chaos's
-new loads, and the seam through which chores get their clock. [The earlier audits](audit.md) had recorders of their own; this one uses [chaos's](../docs/chaos.md).
+new loads, and the seam through which chores get their clock. [The earlier audits](audit.md) had recorders of their own; this one uses [chaos's](../internal/proof/chaos/README.md).
 
 ## What is promised, and what checks it
 
@@ -20,8 +20,8 @@ new loads, and the seam through which chores get their clock. [The earlier audit
 | A follower has what a listing has | [Go](../docs/go.md) | Yes | Yes |
 | An import applies once, and its objects go only once released | [Adopting](../docs/adopting.md) | Yes | Yes |
 | A backup has one version of each table, holds its files, and restores | [Backup](../docs/backup.md) | It holds its files | Yes, on one machine |
-| An empty or rolled-back store loses nothing that comes back | [Garbage](../docs/garbage.md) | Yes | Yes, on one machine |
-| An acknowledged upload survives the store's power loss | [The store](../docs/object-store.md) | No | Yes, on separate machines |
+| An empty or rolled-back store loses nothing that comes back | [Garbage](../internal/chores/collector/README.md) | Yes | Yes, on one machine |
+| An acknowledged upload survives the store's power loss | [The store](../docs/deploy.md#the-object-store) | No | Yes, on separate machines |
 | Credentials, TLS, Python, `--exec`, upgrades, copied folders | Their pages | No | No. Only their own tests cover them. |
 
 ## Findings
@@ -68,7 +68,7 @@ The auditor made these changes itself, so nobody else has checked them, except w
 Separate machines had these faults in 200 s: a power loss of one coordinator; the same, silently; a cut from its peers; a one-way cut; a disk of 20 operations a second;
 a power loss of the store; one of every coordinator; and one that came back with an empty disk. No clock jumped, and no machine was destroyed.
 
-[Testing](../docs/testing.md#figures) has the figures for a87e4b1, the last commit audited. These are all the rounds. Each had fresh seeds.
+[Testing](../internal/proof/README.md#figures) has the figures for a87e4b1, the last commit audited. These are all the rounds. Each had fresh seeds.
 
 | Commit | Seeds | Failed | Chaos on 8 cores, six runs | Separate machines, 3 and 5 replicas |
 | --- | --- | --- | --- | --- |

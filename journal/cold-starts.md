@@ -1,6 +1,6 @@
 # Copies of a data folder
 
-**Decision (stands).** Three separate rules keep a copy from harming its original. [Replication](../docs/replication.md#cold-starts) states them.
+**Decision (stands).** Three separate rules keep a copy from harming its original. [Replication](../internal/core/replica/README.md#cold-starts) states them.
 
 | The harm | The rule |
 | --- | --- |

@@ -1,7 +1,7 @@
 # One plain log for each node
 
 **Decision (stands).** A node keeps one log for all its shards: checksummed records in reused files, with a small index that lists and seals them.
-It replaces a Pebble store for each shard. [Storage](../docs/storage.md) has the format.
+It replaces a Pebble store for each shard. [Storage](../internal/node/logstore/README.md) has the format.
 
 ## The problem
 

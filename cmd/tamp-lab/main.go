@@ -1,4 +1,4 @@
-// Command tamp-lab runs benchmarks and fault tests against a Tamp cluster. docs/lab.md and docs/chaos.md describe them.
+// Command tamp-lab runs benchmarks and fault tests against a Tamp cluster. internal/proof/lab/README.md and internal/proof/chaos/README.md describe them.
 package main
 
 import (

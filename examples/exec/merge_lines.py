@@ -2,7 +2,7 @@
 """A Tamp merger for files of sorted text lines. It needs only the standard library.
 
 A row is "KEY<tab>VALUE" and a newline. A row with a key alone deletes that key.
-Rows are in byte order of their keys. docs/exec.md describes the job and the result.
+Rows are in byte order of their keys. format/exec/README.md describes the job and the result.
 """
 
 import base64

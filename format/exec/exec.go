@@ -1,5 +1,5 @@
 // Package exec lets a program in any language merge a format. The program gets a job as JSON on its standard
-// input, with the inputs as local files, and prints a result. docs/exec.md describes both messages.
+// input, with the inputs as local files, and prints a result. format/exec/README.md describes both messages.
 package exec
 
 import (

@@ -1,5 +1,5 @@
 // Package parquet is the format of Parquet files of any schema, sorted by a table's declared columns.
-// docs/parquet.md gives the key encoding and the rules of ingest.
+// format/parquet/README.md gives the key encoding and the rules of ingest.
 //
 // Writers make whole files with their own tools, and call [Describe] or [Upload]. A merge then keeps three promises:
 //

@@ -244,7 +244,7 @@ func TestKeysSortAsTheirValuesDo(t *testing.T) {
 	checkOrder(t, rapid.StringOf(rapid.RuneFrom([]rune{0, 1, 'a', 'é'})))
 }
 
-// These are the examples of docs/parquet.md.
+// These are the examples of format/parquet/README.md.
 func TestKeysAreEncodedAsDocumented(t *testing.T) {
 	for i, c := range []struct {
 		got  []byte

@@ -12,7 +12,7 @@ import (
 
 var repetitionTexts = map[footer.FieldRepetitionType]string{footer.Required: " NOT NULL", footer.Repeated: " REPEATED"}
 
-// text names a type as docs/parquet.md does. Two columns with the same text have the same levels, whichever
+// text names a type as format/parquet/README.md does. Two columns with the same text have the same levels, whichever
 // program wrote them.
 func (n *node) text() string {
 	if n.isLeaf() {

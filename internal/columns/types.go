@@ -13,7 +13,7 @@ const (
 	maxDepth = 128
 )
 
-// A dataType is a parsed type text, as docs/parquet.md defines it.
+// A dataType is a parsed type text, as format/parquet/README.md defines it.
 type dataType struct {
 	// head is all of a leaf's text, or what comes before a group's "<".
 	head string

@@ -14,7 +14,7 @@ scripts/plot-soak < soak.json > journal/first-release/soak.svg    # for a runnin
 ```
 
 Once deleting had begun, one node was killed and started with an empty folder. It has caught up when each shard has applied what another node had a second before.
-After the load, all were killed, their page caches were dropped, and they were started again. Each run below kept the full rate with no throttling, and passed [its checks](../../docs/lab.md).
+After the load, all were killed, their page caches were dropped, and they were started again. Each run below kept the full rate with no throttling, and passed [its checks](../../internal/proof/lab/README.md).
 
 ![Commit p99, memory, the data folder and files over 32 minutes](soak.svg)
 

@@ -4,8 +4,8 @@ These runs had a lighter workload than today's: a job's ten files in one call, a
 
 Figures are of commit 785a7ce. Unless a row says otherwise: default settings (three nodes, three shards, three replicas, real syncs), fresh seeds, and **metadata only**.
 Nodes, workers and load shared 16 cores of a 32-core AMD EPYC virtual machine with Go 1.26.8 and ext4, where an `fdatasync` took 0.4 to 0.5 ms.
-It ran nothing else, but its host had other tenants. Each series is listed whole and in order, and each run passed [its checks](../../docs/lab.md).
-A scenario runs as below; [the lab](../../docs/lab.md) explains the figures. Times are in milliseconds. For large state and separate machines, see [scaling](scaling.md).
+It ran nothing else, but its host had other tenants. Each series is listed whole and in order, and each run passed [its checks](../../internal/proof/lab/README.md).
+A scenario runs as below; [the lab](../../internal/proof/lab/README.md) explains the figures. Times are in milliseconds. For large state and separate machines, see [scaling](scaling.md).
 
 ```sh
 taskset -c 0-15 go run ./cmd/tamp-lab bench hot-table --json

@@ -11,7 +11,7 @@ Nine coordinators commit 390,000 jobs/s, against a target of 100,000. On `cycle`
 
 ![Jobs a second for 3, 6 and 9 coordinators](scaling.svg)
 
-Two lab machines load every three coordinators, with [a common start](../../docs/lab.md). Each lab has its own 4,000 tables. Each run has a new cluster and fresh seeds, at commit c54f448, and passed [its checks](../../docs/lab.md).
+Two lab machines load every three coordinators, with [a common start](../../internal/proof/lab/README.md). Each lab has its own 4,000 tables. Each run has a new cluster and fresh seeds, at commit c54f448, and passed [its checks](../../internal/proof/lab/README.md).
 
 ```sh
 tamp init a:7400,b:7400,c:7400 --shards 12 --metadata-only
@@ -115,4 +115,4 @@ The last three rows are half of [the curve's](#the-scaling-curve) `cycle` rates,
 For throughput, give each node of 8 cores three or four shards, which gave 1.4 to 1.7 times the default's rate. With two or more, a slow node can also [hand its shards over](../../docs/architecture.md).
 
 Members and shards are fixed at `tamp init`, so size for the load to come. One table cannot use more than one shard, whose leader works on one core.
-To measure your own machines, point the lab at [a running cluster](../../docs/lab.md).
+To measure your own machines, point the lab at [a running cluster](../../internal/proof/lab/README.md).

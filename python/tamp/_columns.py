@@ -1,4 +1,4 @@
-"""Turns Arrow types into a table's declared columns and back. docs/parquet.md defines the type text."""
+"""Turns Arrow types into a table's declared columns and back. format/parquet/README.md defines the type text."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""Finds what gives a column's stored values their meaning beyond their type. docs/parquet.md defines these marks."""
+"""Finds what gives a column's stored values their meaning beyond their type. format/parquet/README.md defines these marks."""
 
 import hashlib
 import json

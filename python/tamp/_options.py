@@ -28,7 +28,7 @@ class Options:
         try:
             options = cls(**{key: value for key, value in json.loads(spec["format_options"]).items() if value})
         except (ValueError, AttributeError, TypeError) as error:
-            message = f"table {spec['name']!r} has unusable format options ({error!r}). See docs/parquet.md"
+            message = f"table {spec['name']!r} has unusable format options ({error!r}). See format/parquet/README.md"
             raise Error(message) from error
         if options.newest_wins == (spec["merge_rule"] == "MERGE_RULE_APPEND_ONLY"):
             raise Error(f"the merge rule of table {spec['name']!r} disagrees with newest_wins in its format options")

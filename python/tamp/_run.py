@@ -1,4 +1,4 @@
-"""Sorts rows and cuts them into the files of one run. docs/parquet.md defines the keys."""
+"""Sorts rows and cuts them into the files of one run. format/parquet/README.md defines the keys."""
 
 import bisect
 import math

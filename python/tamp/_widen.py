@@ -1,4 +1,4 @@
-"""Finds the narrowest type text that holds two others, by the rules of docs/parquet.md."""
+"""Finds the narrowest type text that holds two others, by the rules of format/parquet/README.md."""
 
 import re
 from dataclasses import dataclass, field, replace

@@ -1,5 +1,5 @@
 // Package chaos loads a cluster of real processes while it breaks them, records what every client sends and
-// gets back, and has package check judge that history. docs/chaos.md describes it.
+// gets back, and has package check judge that history. internal/proof/chaos/README.md describes it.
 package chaos
 
 import (

@@ -45,7 +45,7 @@ func (f *facts) save(dir string) error {
 	return os.WriteFile(filepath.Join(dir, factsFile), text, 0o600)
 }
 
-// A report is the outcome of a run. docs/chaos.md explains each field.
+// A report is the outcome of a run. internal/proof/chaos/README.md explains each field.
 type report struct {
 	Seed     uint64  `json:"seed"`
 	Nodes    int     `json:"nodes"`

@@ -50,7 +50,7 @@ type overloadReport struct {
 	Overloads       []overflow `json:"overloads"`
 }
 
-// An overflow is one fault under twice its capacity. docs/chaos.md explains each field.
+// An overflow is one fault under twice its capacity. internal/proof/chaos/README.md explains each field.
 type overflow struct {
 	Slow              string  `json:"slow"`
 	Capacity          float64 `json:"capacity_jobs_per_s"`

@@ -12,7 +12,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A report is the outcome of a run. docs/lab.md explains each field.
+// A report is the outcome of a run. internal/proof/lab/README.md explains each field.
 type report struct {
 	Scenario        string  `json:"scenario"`
 	Files           string  `json:"files"`
