@@ -140,8 +140,10 @@ func TestPackagesLinkOnlyWhatTheyNeed(t *testing.T) {
 		// The coordinator never opens a data file.
 		"./internal/server": {module + "format", module + "worker"},
 		"./cmd/tamp":        {module + "internal/proof"},
+		// The server build leaves out the embedded store.
+		"-tags=nostore ./cmd/tamp": {module + "internal/dev/store", "github.com/versity/versitygw"},
 	} {
-		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", pkg).CombinedOutput()
+		out, err := exec.CommandContext(t.Context(), "go", append([]string{"list", "-deps"}, strings.Fields(pkg)...)...).CombinedOutput()
 		if err != nil {
 			t.Fatalf("go list %s: %v\n%s", pkg, err, out)
 		}

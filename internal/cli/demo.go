@@ -15,6 +15,9 @@ type demoCmd struct {
 }
 
 func (c *demoCmd) Run(ctx context.Context, out *console) error {
+	if err := requireStore(); err != nil {
+		return err
+	}
 	outliveReader()
 	jobs := int(c.Jobs)
 	if jobs == 0 {

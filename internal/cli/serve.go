@@ -3,10 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
-	"os"
-	"path/filepath"
 
-	"github.com/quarrystone/tamp/internal/dev/store"
 	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/procs"
@@ -83,25 +80,4 @@ type storeCmd struct {
 
 func (*storeCmd) Help() string {
 	return "It accepts the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
-}
-
-func (c *storeCmd) Run(ctx context.Context, out *console) error {
-	scheme, certFile, keyFile := "http://", "", ""
-	if c.Secrets != "" {
-		scheme, certFile, keyFile = "https://", filepath.Join(c.Secrets, access.CertFile), filepath.Join(c.Secrets, access.KeyFile)
-	}
-	return store.Run(ctx, store.Config{
-		CertFile:  certFile,
-		KeyFile:   keyFile,
-		Dir:       c.Data,
-		Listen:    c.Listen,
-		Bucket:    c.Bucket,
-		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"),
-		SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
-		NoSync:    c.NoSync,
-		Insecure:  c.Insecure,
-		Ready: func(address string) {
-			c.logger(out).Info("serving", "endpoint", scheme+address, "bucket", c.Bucket, "sync", !c.NoSync)
-		},
-	})
 }

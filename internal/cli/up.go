@@ -25,6 +25,9 @@ type upCmd struct {
 const upNodes = 3
 
 func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
+	if err := requireStore(); err != nil {
+		return err
+	}
 	if err := c.checkPorts(); err != nil {
 		return err
 	}
