@@ -5,13 +5,15 @@ import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 
 // A Token is a tampv1.Token as a value, which costs no allocation.
 type Token struct {
-	Incarnation, Shard       uint32
-	Counter, Table, Revision uint64
+	Incarnation, Shard uint32
+	Counter            uint64
+	Table              TableID
+	Revision           uint64
 }
 
 // TokenOf converts a token, which may be nil.
 func TokenOf(t *tampv1.Token) Token {
-	return Token{t.GetIncarnation(), t.GetShard(), t.GetCounter(), t.GetTableId(), t.GetRevision()}
+	return Token{t.GetIncarnation(), t.GetShard(), t.GetCounter(), TableID(t.GetTableId()), t.GetRevision()}
 }
 
 // Token returns the token that a command acts on, if it has one.
@@ -52,8 +54,8 @@ func (x *Command) TableName() string {
 }
 
 // TableID returns the table of a command that may be for a dropped one, or 0.
-func (x *Command) TableID() uint64 {
-	return max(x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId())
+func (x *Command) TableID() TableID {
+	return TableID(max(x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId()))
 }
 
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.

@@ -40,7 +40,7 @@ func (x *Result) Unpack(packed string) error {
 	}
 	r := packedReader{rest: packed}
 	t := r.token()
-	x.Token.Incarnation, x.Token.Shard, x.Token.Counter, x.Token.TableId, x.Token.Revision = t.Incarnation, t.Shard, t.Counter, t.Table, t.Revision
+	x.Token.Incarnation, x.Token.Shard, x.Token.Counter, x.Token.TableId, x.Token.Revision = t.Incarnation, t.Shard, t.Counter, uint64(t.Table), t.Revision
 	x.Fingerprint = r.fixed(8)
 	x.Root, x.Table = r.string(), r.uvarint()
 	x.Producer, x.Sequence = r.string(), r.uvarint()
@@ -56,12 +56,12 @@ func (x *Result) Unpack(packed string) error {
 }
 
 // PeekResult returns the table and the runs of a packed result, without reading the rest.
-func PeekResult(packed string) (table uint64, runs string) {
+func PeekResult(packed string) (table TableID, runs string) {
 	r := packedReader{rest: packed}
 	r.token()
 	r.take(8)
 	r.string()
-	table = r.uvarint()
+	table = TableID(r.uvarint())
 	r.string()
 	r.uvarint()
 	return table, r.string()
@@ -110,5 +110,5 @@ func (r *packedReader) fixed(size uint64) uint64 {
 func (r *packedReader) string() string { return r.take(r.uvarint()) }
 
 func (r *packedReader) token() Token {
-	return Token{uint32(r.fixed(4)), uint32(r.uvarint()), r.uvarint(), r.uvarint(), r.uvarint()}
+	return Token{uint32(r.fixed(4)), uint32(r.uvarint()), r.uvarint(), TableID(r.uvarint()), r.uvarint()}
 }

@@ -51,7 +51,7 @@ func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (
 	return []chores.Chore{
 		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
-		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[uint64]visit{}}).step, Idle: idleRest},
+		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[catalog.TableID]visit{}}).step, Idle: idleRest},
 		{Name: "sweeping the whole folder", Step: (&fullSweep{collector: c, ended: env.Now()}).step, Idle: idleRest},
 	}
 }

@@ -34,12 +34,12 @@ type Seen struct {
 	root   string
 	paths  []string
 	sizes  map[string]int64
-	tables map[uint64]struct{}
+	tables map[catalog.TableID]struct{}
 }
 
 // NewSeen returns an empty set, for a cluster with this root.
 func NewSeen(root string) *Seen {
-	return &Seen{root: root, sizes: map[string]int64{}, tables: map[uint64]struct{}{}}
+	return &Seen{root: root, sizes: map[string]int64{}, tables: map[catalog.TableID]struct{}{}}
 }
 
 // Add takes any path, and ignores one that Tamp cannot have named.
@@ -104,7 +104,7 @@ func (c *collector) judge(ctx context.Context, seen *Seen) (sweep *catalog.Sweep
 // ofWholeTables leaves out the orphans of each table that has a live file which is not known to be in the store.
 // They may be that file's inputs, which an operator has put back to make it again.
 func (c *collector) ofWholeTables(ctx context.Context, store Store, seen *Seen, sweep *catalog.Sweep, orphans []string) []string {
-	whole := map[uint64]bool{}
+	whole := map[catalog.TableID]bool{}
 	return slices.DeleteFunc(orphans, func(orphan string) bool {
 		name, _ := catalog.ParsePath(seen.root, orphan)
 		if _, judged := whole[name.Table]; !judged {
@@ -186,7 +186,7 @@ func (c *collector) abortUploads(ctx context.Context, store Store, root, folder 
 // orphans go sooner: the full sweep finds whatever it forgets.
 type suspects struct {
 	*collector
-	visits map[uint64]visit
+	visits map[catalog.TableID]visit
 }
 
 type visit struct {
@@ -240,14 +240,16 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 }
 
 // due returns the tables to visit now, the longest due first.
-func (s *suspects) due(now time.Time) []uint64 {
-	var tables []uint64
+func (s *suspects) due(now time.Time) []catalog.TableID {
+	var tables []catalog.TableID
 	for table, v := range s.visits {
 		if !v.due.After(now) {
 			tables = append(tables, table)
 		}
 	}
-	slices.SortFunc(tables, func(a, b uint64) int { return cmp.Or(s.visits[a].due.Compare(s.visits[b].due), cmp.Compare(a, b)) })
+	slices.SortFunc(tables, func(a, b catalog.TableID) int {
+		return cmp.Or(s.visits[a].due.Compare(s.visits[b].due), cmp.Compare(a, b))
+	})
 	return tables[:min(len(tables), sweepTables)]
 }
 

@@ -43,7 +43,10 @@ func DueRound(tables []*catalog.Garbage, maxFiles int) *Round {
 }
 
 // A Cursor is a place among a shard's held removals. The zero Cursor is before the first.
-type Cursor struct{ table, number uint64 }
+type Cursor struct {
+	table  catalog.TableID
+	number uint64
+}
 
 // HeldRound takes about maxFiles files after a cursor from the result of Catalog.HeldGarbage.
 // It returns the zero Cursor once it has reached the end.
@@ -124,8 +127,8 @@ func (r *Round) Reports(undeleted map[string]error) []*wire.Collected {
 		if r.retry && rm.kept != nil {
 			continue
 		}
-		if len(reports) == 0 || reports[len(reports)-1].Table != rm.table.Table() {
-			reports = append(reports, &wire.Collected{Table: rm.table.Table(), Incarnation: rm.table.Incarnation()})
+		if len(reports) == 0 || catalog.TableID(reports[len(reports)-1].Table) != rm.table.Table() {
+			reports = append(reports, &wire.Collected{Table: uint64(rm.table.Table()), Incarnation: rm.table.Incarnation()})
 		}
 		report := reports[len(reports)-1]
 		if r.retry {

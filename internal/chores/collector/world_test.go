@@ -245,7 +245,7 @@ type held struct {
 }
 
 func heldOf(o *wire.Outcome) held {
-	return held{o.Lease.Token, catalog.Prefix(o.Root, o.TableId, o.Lease.Token)}
+	return held{o.Lease.Token, catalog.Prefix(o.Root, catalog.TableID(o.TableId), o.Lease.Token)}
 }
 
 func (w *world) beginIngest(table string) held {
@@ -257,9 +257,9 @@ func (w *world) grant(table string) held {
 	w.claims++
 	grant := &wire.Grant{Session: 1, Call: w.claims}
 	w.look(func(c *catalog.Catalog) {
-		grant.Table = c.Table(table).ID()
+		grant.Table = uint64(c.Table(table).ID())
 		for run := range c.Table(table).Runs {
-			grant.Positions = append(grant.Positions, run.Position)
+			grant.Positions = append(grant.Positions, uint64(run.Position))
 		}
 	})
 	return heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))

@@ -113,7 +113,8 @@ func Run(ctx context.Context, shard Shard, log *slog.Logger) {
 
 // pass names the revision in each request, so one made from an old view, or delayed, is refused.
 func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err error) {
-	var after, stalledTables uint64
+	var after catalog.TableID
+	var stalledTables uint64
 	var example string
 	var alters errgroup.Group
 	alters.SetLimit(parallelAlters)
@@ -128,7 +129,7 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 				}
 				seen, after = seen+1, t.ID()
 				if r := next(t.Retention(), now); r != nil && !t.Tidying() { // Otherwise drops could pile up.
-					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: t.ID(), Revision: t.Info().GetRevision(), Retention: r})
+					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: uint64(t.ID()), Revision: t.Info().GetRevision(), Retention: r})
 				} else if Stalled(t.Retention(), now) {
 					stalledTables, example = stalledTables+1, t.Spec().GetName()
 				}

@@ -106,7 +106,7 @@ func TestNothingExpiresAfterALossOfHistoryUntilRetentionIsSetAgain(t *testing.T)
 	s.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
 	table := s.catalog.Table("t")
 	retain := func() {
-		request := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Retention: At(&tampv1.Retention{Seconds: 100}, start)}
+		request := &tampv1.AlterTableRequest{Table: "t", Id: uint64(table.ID()), Revision: table.Info().GetRevision(), Retention: At(&tampv1.Retention{Seconds: 100}, start)}
 		if err := s.Alter(t.Context(), request); err != nil {
 			t.Fatal(err)
 		}

@@ -259,7 +259,7 @@ func (c *cluster) status() *tampv1.ShardStatus {
 
 // commit uploads one file under a lease, and commits it with so many rows.
 func (c *cluster) commit(lease *wire.Outcome, rows uint64) (path string) {
-	path = catalog.Prefix(lease.Root, lease.TableId, lease.Lease.Token) + "f"
+	path = catalog.Prefix(lease.Root, catalog.TableID(lease.TableId), lease.Lease.Token) + "f"
 	c.store.with(func() { c.store.disk[path] = []byte("rows") })
 	req := &tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: path, Bytes: 4, Rows: rows}}}}}
 	c.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
@@ -279,7 +279,7 @@ func (c *cluster) merge() (output string) {
 	grant := &wire.Grant{Table: c.info().Id, Session: 1, Call: c.claims}
 	c.look(func(state *catalog.Catalog) {
 		for run := range state.Table("t").Runs {
-			grant.Positions = append(grant.Positions, run.Position)
+			grant.Positions = append(grant.Positions, uint64(run.Position))
 		}
 	})
 	return c.commit(c.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}), c.info().Rows)

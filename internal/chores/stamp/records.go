@@ -56,7 +56,7 @@ func revocationName(c *tampv1.Credential) string {
 
 // NoteExport makes the store say whether a table is exported, as the table does.
 func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
-	path := r.exports(catalog.ShardOfTableID(table.GetId())) + exportName(table.GetId(), table.GetSpec().GetName())
+	path := r.exports(catalog.ShardOfTableID(catalog.TableID(table.GetId()))) + exportName(table.GetId(), table.GetSpec().GetName())
 	if table.GetExported() {
 		return putEmpty(ctx, r.Store, path)
 	}
@@ -93,7 +93,7 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 	err = s.shard.Read(ctx, func(c *catalog.Catalog) {
 		for t := range c.TablesAfter(0) {
 			if id := t.ID(); v.lostHistory || t.Exported() {
-				exports = append(exports, fact{exportName(id, t.Spec().GetName()), t.Exported(), func() { step.Exported = append(step.Exported, id) }})
+				exports = append(exports, fact{exportName(uint64(id), t.Spec().GetName()), t.Exported(), func() { step.Exported = append(step.Exported, uint64(id)) }})
 			}
 		}
 		for _, credential := range c.Credentials().GetCredentials() {

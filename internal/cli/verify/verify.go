@@ -215,7 +215,7 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 			// Some stores list a folder as an empty object.
 			if after = max(e.Path, skipTo); !known && !strings.HasSuffix(e.Path, "/") {
 				name, _ := catalog.ParsePath(v.Root, e.Path)
-				others[name.Table] = append(others[name.Table], e.Path)
+				others[uint64(name.Table)] = append(others[uint64(name.Table)], e.Path)
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(others)) {

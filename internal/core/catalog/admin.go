@@ -83,7 +83,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 		return noTable(req.GetTable())
 	}
 	for _, j := range t.jobList {
-		if j.ID == req.GetJob() {
+		if j.ID == JobID(req.GetJob()) {
 			c.cancel(j)
 			return &wire.Outcome{Table: t.Info()}
 		}

@@ -64,9 +64,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
 	exported := *cmp.Or(req.Exported, &t.exported)
-	if req.GetId() != 0 && (req.GetId() != t.table || req.GetRevision() != t.revision) {
+	if req.GetId() != 0 && (TableID(req.GetId()) != t.table || req.GetRevision() != t.revision) {
 		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
-			(req.GetRetention() == nil || (req.GetId() == t.table && proto.Equal(req.GetRetention(), t.retention)))
+			(req.GetRetention() == nil || (TableID(req.GetId()) == t.table && proto.Equal(req.GetRetention(), t.retention)))
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info()}
 		}
@@ -108,7 +108,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	}
 	if cells := req.GetMerge(); cells != nil {
 		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
-		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: t.lastPosition})
+		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: uint64(t.lastPosition)})
 	}
 	if t.deletingPaused && !deletingPaused {
 		c.suspects.Insert(t.table)
@@ -147,14 +147,14 @@ func (t *tableState) onlyMovesCutoff(req *tampv1.AlterTableRequest) bool {
 	}
 	moved := clone(t.retention)
 	moved.Cutoff = req.GetRetention().GetCutoff()
-	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: t.table, Revision: t.revision, Retention: moved})
+	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: uint64(t.table), Revision: t.revision, Retention: moved})
 }
 
 // Forced reports whether an operator has asked for the run at a place to be merged without waiting.
 // A job's run takes its oldest input's place, so the request holds until one run is left.
 func (t *tableState) Forced(at Place) bool {
 	for _, f := range t.forced {
-		if at.Position <= f.GetThrough() && at.In(f.GetCells()) {
+		if at.Position <= Position(f.GetThrough()) && at.In(f.GetCells()) {
 			return true
 		}
 	}

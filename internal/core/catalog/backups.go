@@ -157,7 +157,7 @@ func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	b, before := c.backups.Backups, len(c.backups.Holds)
 	b.Holds = slices.DeleteFunc(b.Holds, ends)
 	if len(b.Holds) < before && c.gauges.kept > 0 {
-		b.ReleaseFrom = c.tableID(1)
+		b.ReleaseFrom = uint64(c.tableID(1))
 	}
 }
 

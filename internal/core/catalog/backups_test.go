@@ -58,9 +58,9 @@ func (c *backedUp) beginIngest(runs int) *wire.Command {
 }
 
 // beginJob returns nil if the runs are not free.
-func (c *backedUp) beginJob(positions []uint64) *wire.Command {
+func (c *backedUp) beginJob(positions []Position) *wire.Command {
 	c.calls++
-	grant := c.do(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: positions, Session: 1, Call: c.calls}}})
+	grant := c.do(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: wire.Convert[uint64](positions), Session: 1, Call: c.calls}}})
 	if grant.GetLease() == nil {
 		return nil
 	}
@@ -71,10 +71,10 @@ func (c *backedUp) beginJob(positions []uint64) *wire.Command {
 	return resultOf(grant.GetLease(), 1, rows)
 }
 
-func liveIn(c *Catalog) (paths map[string]bool, positions []uint64) {
+func liveIn(c *Catalog) (paths map[string]bool, positions []Position) {
 	paths = map[string]bool{}
 	c.TableByID(MaxShards).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-		paths[run.Files[0].Path], positions = true, append(positions, run.Position)
+		paths[run.Files[0].Path], positions = true, append(positions, Position(run.Position))
 		return true
 	})
 	return paths, positions
@@ -149,7 +149,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			}
 			// Nothing is collected here, so a file that the table has forgotten has leaked.
 			maps.Copy(everLive, live)
-			if lost := c.Sweep([]uint64{MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
+			if lost := c.Sweep([]TableID{MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
 				t.Fatalf("seed %d, step %d: %v are neither live, kept nor garbage", seed, step, lost)
 			}
 		}
@@ -200,7 +200,7 @@ func BenchmarkBackupHold(b *testing.B) {
 			b.ResetTimer()
 			for i := range uint64(b.N) {
 				p := 10 * i
-				c.do(c.beginJob([]uint64{p + 1, p + 2, p + 3, p + 4, p + 5, p + 6, p + 7, p + 8, p + 9, p + 10}))
+				c.do(c.beginJob(wire.Convert[Position]([]uint64{p + 1, p + 2, p + 3, p + 4, p + 5, p + 6, p + 7, p + 8, p + 9, p + 10})))
 			}
 			b.StopTimer()
 			b.ReportMetric(float64(c.end(1).Microseconds()), "µs/longest-release")

@@ -139,7 +139,7 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token *tampv1.Token) (*
 	if token.GetCounter() == b.counter || token.GetTableId() == 0 {
 		return nil, invalid("the token is a block's own, or is from a block and names no table")
 	}
-	t := c.tables[token.GetTableId()]
+	t := c.tables[TableID(token.GetTableId())]
 	c.spending = lease{counter: token.GetCounter(), kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: owner, block: b}
 	var reason string
 	switch {
@@ -154,8 +154,8 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token *tampv1.Token) (*
 	}
 	c.verdicts.record(token.GetCounter(), lateVerdict, c.timeMs)
 	c.spend(b)
-	if t != nil || c.forgotten(token.GetTableId()) {
-		c.suspects.Insert(token.GetTableId())
+	if t != nil || c.forgotten(TableID(token.GetTableId())) {
+		c.suspects.Insert(TableID(token.GetTableId()))
 	}
 	return nil, verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 }

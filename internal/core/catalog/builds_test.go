@@ -46,7 +46,7 @@ func TestAGrantPlannedBeforeABlockIsRefusedAfterIt(t *testing.T) {
 		change := &tampv1.Settings{Blocked: &tampv1.BuildList{Builds: step.blocked}}
 		applyOne(c, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: change}}})
 		c = reloaded(t, c)
-		grant := &wire.Grant{Table: c.Table("t").ID(), Positions: []uint64{1, 2}, Call: 9, Build: "bad"}
+		grant := &wire.Grant{Table: uint64(c.Table("t").ID()), Positions: []uint64{1, 2}, Call: 9, Build: "bad"}
 		o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
 		if (o.GetLease() != nil) != step.granted {
 			t.Fatalf("with %q blocked: %v", step.blocked, o)

@@ -21,7 +21,7 @@ type Observer interface {
 	// neighbour on each side.
 	Freed(t *Table, s Span, around []Run)
 	// Reserved reports that a new job or merge holds the runs at some positions.
-	Reserved(t *Table, positions []uint64)
+	Reserved(t *Table, positions []Position)
 	// JobWaits reports a job that needs an attempt.
 	JobWaits(j *Job)
 	// AttemptEnded reports that a job's lease has closed, for any reason.
@@ -49,20 +49,21 @@ type Catalog struct {
 	// When files last became garbage.
 	lastRemovalMs int64
 	// The last number issued of each kind.
-	lastTable, lastJob, lastCounter uint64
-	starts                          *wire.Starts // Replaced, never changed.
-	totals                          *wire.Totals
+	lastTable, lastCounter uint64
+	lastJob                JobID
+	starts                 *wire.Starts // Replaced, never changed.
+	totals                 *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
-	forgottenTable uint64
+	forgottenTable TableID
 	divergence     *wire.Divergence // Replaced, never changed.
 	epoch          uint64           // See Epoch.
 
-	tables   map[uint64]*Table // Dropped ones too.
+	tables   map[TableID]*Table // Dropped ones too.
 	byName   map[string]*Table
 	leases   leaseSet
 	blocks   blockSet
-	waiting  map[uint64]*Job
-	merges   btree.Map[uint64, *Merge]
+	waiting  map[JobID]*Job
+	merges   btree.Map[JobID, *Merge]
 	verdicts verdictMemory
 	builds   buildList
 	ledger   ledger
@@ -72,24 +73,24 @@ type Catalog struct {
 	// The rest is derived.
 	gauges         gauges
 	digests        digests
-	tablesInOrder  btree.Map[uint64, *Table]
+	tablesInOrder  btree.Map[TableID, *Table]
 	spent          *btree.BTreeG[timed] // Dropped tables with nothing left, by when they are forgotten.
 	formats        map[string]int       // How many tables have each.
-	droppedIDs     map[string]uint64    // The last dropped table of each name.
+	droppedIDs     map[string]TableID   // The last dropped table of each name.
 	dueGarbage     *btree.BTreeG[timed]
-	blockedGarbage *btree.BTreeG[timed]      // Taken out of dueGarbage until a pause or a pin ends.
-	holding        btree.Map[uint64, *Table] // Tables with held garbage.
-	withUnneeded   btree.Map[uint64, *Table] // Tables with unneeded objects.
-	retaining      btree.Map[uint64, *Table] // Tables with a retention.
-	tidying        btree.Map[uint64, *Table] // Tables with marks.
-	tidyBudget     int                       // What is left of it in the entry being applied.
-	tidied         []byte                    // Scratch.
+	blockedGarbage *btree.BTreeG[timed]       // Taken out of dueGarbage until a pause or a pin ends.
+	holding        btree.Map[TableID, *Table] // Tables with held garbage.
+	withUnneeded   btree.Map[TableID, *Table] // Tables with unneeded objects.
+	retaining      btree.Map[TableID, *Table] // Tables with a retention.
+	tidying        btree.Map[TableID, *Table] // Tables with marks.
+	tidyBudget     int                        // What is left of it in the entry being applied.
+	tidied         []byte                     // Scratch.
 	slabPool       runstore.Pool
-	suspects       btree.Set[uint64]
+	suspects       btree.Set[TableID]
 	ranking        ranking
-	troubled       btree.Map[uint64, *Job] // Jobs that have failed.
+	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
 	failingJobs    int64
-	images         btree.Map[uint64, *Image] // Of the tables that are not in stale.
+	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
 	stale          []*Table
 	staleGoal      int    // How many the last Prepare left, or 0 after a Freeze.
 	activity       uint64 // See Activity.
@@ -117,14 +118,14 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		settings:       overlay(defaultSettings, settings),
 		clusterVersion: 1,
 		totals:         &wire.Totals{},
-		tables:         map[uint64]*Table{},
+		tables:         map[TableID]*Table{},
 		byName:         map[string]*Table{},
-		droppedIDs:     map[string]uint64{},
+		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},
 		leases:         newLeaseSet(),
 		blocks:         newBlockSet(),
 		slabPool:       runstore.NewPool(),
-		waiting:        map[uint64]*Job{},
+		waiting:        map[JobID]*Job{},
 		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
 		dueGarbage:     newTimedSet(),
 		blockedGarbage: newTimedSet(),
@@ -175,19 +176,19 @@ func (c *Catalog) Settings() *tampv1.Settings { return c.settings }
 func (c *Catalog) Table(name string) *Table { return c.byName[name] }
 
 // TableByID returns a table, dropped or not, or nil.
-func (c *Catalog) TableByID(id uint64) *Table { return c.tables[id] }
+func (c *Catalog) TableByID(id TableID) *Table { return c.tables[id] }
 
 // TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
-func (c *Catalog) TablesAfter(id uint64) func(yield func(*Table) bool) {
+func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		c.tablesInOrder.Ascend(id+1, func(_ uint64, t *Table) bool { return yield(t) })
+		c.tablesInOrder.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
 	}
 }
 
 // RetainingAfter is TablesAfter for the tables that have a retention.
-func (c *Catalog) RetainingAfter(id uint64) func(yield func(*Table) bool) {
+func (c *Catalog) RetainingAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		c.retaining.Ascend(id+1, func(_ uint64, t *Table) bool { return yield(t) })
+		c.retaining.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
 	}
 }
 
@@ -216,7 +217,7 @@ type nobody struct{}
 
 func (nobody) Ingested(*Table, Place, uint64, Facts) {}
 func (nobody) Freed(*Table, Span, []Run)             {}
-func (nobody) Reserved(*Table, []uint64)             {}
+func (nobody) Reserved(*Table, []Position)           {}
 func (nobody) JobWaits(*Job)                         {}
 func (nobody) AttemptEnded(*Job, AttemptEnd)         {}
 func (nobody) RoundEnded(*Merge)                     {}

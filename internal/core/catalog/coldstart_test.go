@@ -16,7 +16,7 @@ func recordLives(c *Catalog, lives ...uint64) {
 func abandonIngest(c *Catalog) string {
 	o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 	applyOne(c, &wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: o.Lease.Token}}})
-	return Prefix(o.Root, o.TableId, o.Lease.Token) + "file"
+	return Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "file"
 }
 
 func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
@@ -42,7 +42,7 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 	if slices.Contains(paths[2:], own) {
 		t.Errorf("both write %s", own)
 	}
-	orphans := func(c *Catalog) []string { return c.Sweep([]uint64{c.Table("t").ID()}).Orphans(paths) }
+	orphans := func(c *Catalog) []string { return c.Sweep([]TableID{c.Table("t").ID()}).Orphans(paths) }
 	if got := orphans(copied); len(got) > 0 {
 		t.Errorf("in its first minute the copy sweeps %v", got)
 	}

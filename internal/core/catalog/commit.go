@@ -24,7 +24,7 @@ func (c *Catalog) commit(owner uint64, packed string) *wire.Outcome {
 		return invalid("%s", result.GetFault())
 	}
 	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
-	if in := (folder{result.GetRoot(), result.GetTable()}); in.table != 0 && in != l.table.folder {
+	if in := (folder{result.GetRoot(), TableID(result.GetTable())}); in.table != 0 && in != l.table.folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
 	}
 	commit := c.commitIngest
@@ -107,7 +107,7 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 // adjacentThrough returns the position of the last input that no other run parts from the first. The output takes the
 // numbers up to there. Only a job that an own planner submitted has several spans, and the runs between them may have
 // gone since. A replica that loaded the job after that has fewer spans, so this goes by the runs that are live now.
-func (j *Job) adjacentThrough() uint64 {
+func (j *Job) adjacentThrough() Position {
 	through := j.spans[0].Last
 	for _, s := range j.spans[1:] {
 		if len(j.Table.Around(Span{Cell: s.Cell, First: through + 1, Last: s.First - 1}, 0, nil)) > 0 {

@@ -27,7 +27,7 @@ type cycle struct {
 type cycleCell struct {
 	table     *Table
 	window    int64
-	positions []uint64
+	positions []Position
 }
 
 func (c *cycle) apply(commands ...*wire.Command) []*wire.Outcome {
@@ -36,7 +36,7 @@ func (c *cycle) apply(commands ...*wire.Command) []*wire.Outcome {
 	return c.Apply(entry)
 }
 
-func (c *cycle) result(token *tampv1.Token, table uint64, window int64, rows uint64) *wire.Command {
+func (c *cycle) result(token *tampv1.Token, table TableID, window int64, rows uint64) *wire.Command {
 	file := &tampv1.File{
 		Path: Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
 		MinKey: slices.Repeat([]byte("a"), 48), MaxKey: slices.Repeat([]byte("z"), 48), Digest: &rows,
@@ -61,17 +61,17 @@ func (c *cycle) step(ingests int) {
 		cell := c.cells[i]
 		t := cell.table
 		added[t]++
-		cell.positions = append(cell.positions, t.lastPosition+added[t])
-		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: t.table}, t.table, cell.window, 1000))
+		cell.positions = append(cell.positions, t.lastPosition+Position(added[t]))
+		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: uint64(t.table)}, t.table, cell.window, 1000))
 		c.counter, c.unspent = c.counter+1, c.unspent-1
 		if len(cell.positions) == defaultFanIn {
-			grant := &wire.Grant{Table: t.table, Partition: "eu-west", Window: cell.window, Positions: cell.positions, Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
+			grant := &wire.Grant{Table: uint64(t.table), Partition: "eu-west", Window: cell.window, Positions: wire.Convert[uint64](cell.positions), Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
 			c.next, c.cells[i] = append(c.next, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}), nil
 		}
 	}
 	if c.entries%500 == 0 {
 		for _, g := range c.DueGarbage(1000) {
-			report := &wire.Collected{Table: g.Table(), Incarnation: 1}
+			report := &wire.Collected{Table: uint64(g.Table()), Incarnation: 1}
 			for removal := range g.Due {
 				report.Through = removal.Number
 			}
@@ -80,7 +80,7 @@ func (c *cycle) step(ingests int) {
 	}
 	for _, outcome := range c.apply(commands...) {
 		if lease := outcome.GetLease(); lease != nil {
-			c.next = append(c.next, c.result(lease.GetToken(), outcome.GetTableId(), 0, defaultFanIn*1000))
+			c.next = append(c.next, c.result(lease.GetToken(), TableID(outcome.GetTableId()), 0, defaultFanIn*1000))
 		}
 	}
 }

@@ -50,12 +50,14 @@ func flagBits(flags ...bool) (word uint64) {
 }
 
 func (t *tableState) digest() uint64 {
-	return mix(t.table, t.version, t.revision, t.lastPosition, flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
+	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
 		t.runs.Digest(), t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
 		uint64(len(t.kept)), uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }
 
-func (l *lease) digest() uint64 { return mix(l.counter, uint64(l.kind), l.table.table, l.owner) }
+func (l *lease) digest() uint64 {
+	return mix(l.counter, uint64(l.kind), uint64(l.table.table), l.owner)
+}
 
 // Digest returns a digest of the replicated state. It visits the tables that changed since the last call.
 func (c *Catalog) Digest() uint64 {
@@ -70,7 +72,7 @@ func (c *Catalog) Digest() uint64 {
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
 	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
-		c.lastTable, c.lastJob, c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
+		c.lastTable, uint64(c.lastJob), c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
 }
 
 // checkpointBefore precedes an entry with this time.

@@ -17,9 +17,9 @@ const forgetStepTables = 512
 func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()
 	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
-	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && req.GetDroppedId() != id && c.byName[name] == nil {
+	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
 		outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
-		outcome.Refusal.DroppedId = id
+		outcome.Refusal.DroppedId = uint64(id)
 		return outcome
 	}
 	return c.createTable(req.GetSpec())
@@ -28,7 +28,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.
 // Pins stay open.
 func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
-	t := c.tables[req.GetId()]
+	t := c.tables[TableID(req.GetId())]
 	if t == nil || t.spec.GetName() != req.GetTable() {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
@@ -73,7 +73,7 @@ func (c *Catalog) noteIfSpent(t *Table) {
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
 		t.forgetMs = c.timeMs + int64(c.settings.GetVerdictMemoryMs())
-		c.spent.Set(timed{t.forgetMs, t.table})
+		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
 	}
 }
 
@@ -84,7 +84,7 @@ func (c *Catalog) forgetSpentTables() {
 			return
 		}
 		c.spent.Delete(next)
-		t := c.tables[next.id]
+		t := c.tables[TableID(next.id)]
 		c.touch(t)
 		delete(c.tables, t.table)
 		c.tablesInOrder.Delete(t.table)
@@ -97,12 +97,12 @@ func (c *Catalog) forgetSpentTables() {
 }
 
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
-func (c *Catalog) forgotten(id uint64) bool {
+func (c *Catalog) forgotten(id TableID) bool {
 	return c.tables[id] == nil && ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
-func (c *Catalog) imageOf(id uint64) *Image {
+func (c *Catalog) imageOf(id TableID) *Image {
 	if t := c.tables[id]; t != nil {
 		return t.Image()
 	}

@@ -52,7 +52,7 @@ func (c *Catalog) DueGarbage(limit int) []*Garbage {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
-		if t := c.tables[head.id]; t.garbageBlocked() {
+		if t := c.tables[TableID(head.id)]; t.garbageBlocked() {
 			blocked = append(blocked, head)
 		} else {
 			due = append(due, c.garbageOf(t))
@@ -106,7 +106,7 @@ func (c *Catalog) HeldGarbage() []*Garbage {
 }
 
 // Table returns the table's id.
-func (g *Garbage) Table() uint64 { return g.image.table }
+func (g *Garbage) Table() TableID { return g.image.table }
 
 // Incarnation returns the one in which the removals have these numbers.
 func (g *Garbage) Incarnation() uint32 { return g.incarnation }

@@ -10,7 +10,7 @@ import (
 )
 
 // Unpack returns packed runs of a table as the API gives them.
-func Unpack(packed, root string, table uint64) []*tampv1.Run {
+func Unpack(packed, root string, table TableID) []*tampv1.Run {
 	job := &tampv1.Job{}
 	if err := job.UnmarshalVT(new(InputEncoder).Encode(packed, root, table)); err != nil {
 		panic(err)
@@ -25,7 +25,7 @@ type InputEncoder struct {
 }
 
 // Encode returns packed runs as a marshalled tampv1.Job that has only inputs. The bytes are reused.
-func (e *InputEncoder) Encode(packed, root string, table uint64) []byte {
+func (e *InputEncoder) Encode(packed, root string, table TableID) []byte {
 	r := &e.runs
 	r.folder, r.from, r.prefix = folder{root, table}, imported, r.prefix[:0]
 	e.job = r.appendRuns(e.job[:0], 3, packed)
@@ -69,9 +69,9 @@ func (e *runEncoder) encode(run *Run) bool {
 			b = runstore.AppendString(append(b, tag(3, protowire.BytesType)), e.file)
 		}
 	}
-	e.run = appendTextField(appendNumberField(b, 4, run.Position), 5, buildName(files.Usual.Build, e.builds))
+	e.run = appendTextField(appendNumberField(b, 4, uint64(run.Position)), 5, buildName(files.Usual.Build, e.builds))
 	if e.listing {
-		e.run = appendNumberField(e.run, 6, run.Facts().Written)
+		e.run = appendNumberField(e.run, 6, uint64(run.Facts().Written))
 	}
 	return len(b) > empty
 }

@@ -21,7 +21,7 @@ func manyTables(n int) *Catalog {
 
 func pauseDeleting(c *Catalog, t *Table, paused bool) {
 	applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{
-		Table: t.spec.GetName(), Id: t.table, Revision: t.revision, DeletingPaused: &paused,
+		Table: t.spec.GetName(), Id: uint64(t.table), Revision: t.revision, DeletingPaused: &paused,
 	}}})
 }
 
@@ -63,7 +63,7 @@ func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	expect("resumed", 1)
 	pauseDeleting(c, c.Table("t"), true)
 	expect("paused again", 0)
-	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: c.Table("t").table}}}
+	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Table("t").table)}}}
 	if refusal := applyOne(c, drop).GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 		t.Fatalf("the drop of a paused table got %v", refusal)
 	}

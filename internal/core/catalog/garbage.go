@@ -11,7 +11,7 @@ import (
 
 func (t *tableState) garbageHead() (timed, bool) {
 	for _, body := range t.garbage.records {
-		return timed{parseGarbage(body).removedMs, t.table}, true
+		return timed{parseGarbage(body).removedMs, uint64(t.table)}, true
 	}
 	return timed{}, false
 }
@@ -97,8 +97,8 @@ func (c *Catalog) endGarbage(t *Table, record []byte) {
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
-	t := c.tables[req.GetTable()]
-	if t == nil && !c.forgotten(req.GetTable()) {
+	t := c.tables[TableID(req.GetTable())]
+	if t == nil && !c.forgotten(TableID(req.GetTable())) {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
 	if t == nil || req.GetIncarnation() != c.Incarnation() {

@@ -13,7 +13,7 @@ func TestAPinEndsAtItsMaximumAgeHoweverItIsRenewed(t *testing.T) {
 	churn(t, c, 1)
 	pin := applyOne(c, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}).GetLease().GetToken()
 	from := c.timeMs
-	applyOne(c, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: c.Table("t").ID()}}})
+	applyOne(c, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Table("t").ID())}}})
 	for age := int64(3000); age <= 60_000; age += 3000 {
 		renew := &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: pin, Progress: uint64(age)}}}
 		verdict := c.Apply(&wire.Entry{TimeMs: from + age, Commands: []*wire.Command{renew}})[0].GetVerdict()
@@ -27,7 +27,7 @@ func TestAPinEndsAtItsMaximumAgeHoweverItIsRenewed(t *testing.T) {
 // emptyTable drops all of churn's files, and has them collected.
 func emptyTable(c *Catalog) {
 	table := c.Table("t")
-	drop := &tampv1.AlterTableRequest{Table: "t", Id: table.ID(), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
+	drop := &tampv1.AlterTableRequest{Table: "t", Id: uint64(table.ID()), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
 	applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: drop}})
 	c.Apply(&wire.Entry{TimeMs: c.timeMs + 2000})
 	for _, g := range c.DueGarbage(1 << 20) {
@@ -42,7 +42,7 @@ func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
 	begin := func() *wire.Command {
 		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 		token := o.GetLease().GetToken()
-		file := &tampv1.File{Path: Prefix(o.GetRoot(), o.GetTableId(), token) + "a", Bytes: 1, Rows: 1}
+		file := &tampv1.File{Path: Prefix(o.GetRoot(), TableID(o.GetTableId()), token) + "a", Bytes: 1, Rows: 1}
 		req := &tampv1.CommitRequest{Token: token, Producer: "p", Sequence: 1, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}}
 		return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
 	}

@@ -21,7 +21,7 @@ const (
 type history struct {
 	// Every change after this version is in changes, oldest first. Readers share the slice, so it is
 	// only appended to or cut at the front.
-	after   uint64
+	after   Version
 	changes []change
 	// Whether a reader asked since the last sweep.
 	asked  bool
@@ -29,7 +29,7 @@ type history struct {
 }
 
 type change struct {
-	version uint64
+	version Version
 	Span
 }
 
@@ -53,7 +53,7 @@ func (h *history) record(t *Table, s Span) {
 }
 
 // restart forgets the changes up to a version, so that every follower gets a whole listing.
-func (h *history) restart(version uint64) {
+func (h *history) restart(version Version) {
 	if h != nil {
 		h.after, h.changes = version, nil
 		h.wake()
@@ -91,8 +91,9 @@ func (f *followed) forget(timeMs int64) {
 // A Cursor names one version of one table. Ids and versions may be issued again after a loss of
 // history, so it has the incarnation too. The zero Cursor names none.
 type Cursor struct {
-	incarnation    uint32
-	table, version uint64
+	incarnation uint32
+	table       TableID
+	version     Version
 }
 
 const cursorFormat = "%08x-%d-%d"
@@ -135,7 +136,7 @@ func (c *Catalog) FollowFor(t *Table, since Cursor, filter *tampv1.ListFilesRequ
 	u := Update{Image: t.ImageFor(filter), Cursor: Cursor{c.Incarnation(), t.table, t.version}}
 	u.ChangesOnly = since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
 	if u.ChangesOnly {
-		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })
+		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version Version) int { return cmp.Compare(c.version, version) })
 		u.changes = h.changes[first:]
 	}
 	return u

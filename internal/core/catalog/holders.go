@@ -8,8 +8,9 @@ import (
 // holders counts the open ingests and pins, so that admission can tell whose they are. Attempts are left
 // out, since the number of workers bounds them.
 type holders struct {
-	total            int
-	byTable, byOwner map[uint64]int
+	total   int
+	byTable map[TableID]int
+	byOwner map[uint64]int
 }
 
 func (h *holders) add(l *lease, n int) {
@@ -17,14 +18,14 @@ func (h *holders) add(l *lease, n int) {
 		return
 	}
 	if h.byTable == nil {
-		h.byTable, h.byOwner = map[uint64]int{}, map[uint64]int{}
+		h.byTable, h.byOwner = map[TableID]int{}, map[uint64]int{}
 	}
 	h.total += n
 	addCount(h.byTable, l.table.table, n)
 	addCount(h.byOwner, l.owner, n)
 }
 
-func addCount(counts map[uint64]int, key uint64, n int) {
+func addCount[K comparable](counts map[K]int, key K, n int) {
 	counts[key] += n
 	if counts[key] == 0 {
 		delete(counts, key)
@@ -32,7 +33,7 @@ func addCount(counts map[uint64]int, key uint64, n int) {
 }
 
 // ClientLeases returns how many ingests and pins are open: in all, of one table, and of one credential.
-func (c *Catalog) ClientLeases(table, owner uint64) (all, ofTable, ofOwner int) {
+func (c *Catalog) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwner int) {
 	h := &c.leases.holders
 	return h.total, h.byTable[table], h.byOwner[owner]
 }

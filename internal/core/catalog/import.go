@@ -100,7 +100,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	switch {
 	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
-	case t == nil || t.table != req.GetId():
+	case t == nil || t.table != TableID(req.GetId()):
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
 		if refusal := t.judgeSequences(req.GetSequences()); refusal != nil {
@@ -132,7 +132,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if !outcome.Present[i] && t.exported {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}
-		if !outcome.Present[i] && t.lastPosition != t.importedRuns {
+		if !outcome.Present[i] && t.lastPosition != Position(t.importedRuns) {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
@@ -153,7 +153,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {
 		return c.undoImport(outcome.GetTable())
 	}
-	t := c.tables[req.GetId()]
+	t := c.tables[TableID(req.GetId())]
 	c.touch(t)
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {

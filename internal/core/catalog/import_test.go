@@ -60,7 +60,7 @@ func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 func TestAnUndoneImportLeavesNothingToDelete(t *testing.T) {
 	c := withImported(150, oldRun)
 	id := c.Table("t").ID()
-	undo := &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: id, Undo: true}}}
+	undo := &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(id), Undo: true}}}
 	submit(c, oldRun(0), oldRun(1))
 	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.tables[id].Info().GetGarbageFiles() != 0 {
 		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.tables[id].Info())
@@ -147,7 +147,7 @@ func BenchmarkSubmitAndCancel(b *testing.B) {
 				for i := range inputs {
 					inputs[i] = oldRun(n%(runs-defaultFanIn) + i)
 				}
-				c.cancel(c.waiting[submit(c, inputs...).GetJob()])
+				c.cancel(c.waiting[JobID(submit(c, inputs...).GetJob())])
 			}
 		})
 	}

@@ -87,7 +87,7 @@ func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
 
 func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.raiseVersion(t)
-	s := t.runs.SlabFor(&c.slabPool, t.table, run.Cell, t.NewestWins())
+	s := t.runs.SlabFor(&c.slabPool, uint64(t.table), run.Cell, t.NewestWins())
 	cell, number := s.Next()
 	t.lastPosition++
 	t.lowestWindow = min(t.lowestWindow, run.Window)

@@ -9,7 +9,7 @@ import (
 
 // A FileOutline is what planning needs to know of a file.
 type FileOutline struct {
-	Position       uint64 // Of its run.
+	Position       Position // Of its run.
 	Bytes          uint64
 	MinKey, MaxKey string
 	PackedBytes    int
@@ -58,5 +58,5 @@ func PackOf(islands []Island) *wire.Part {
 
 // InPlace returns the part that rewrites the file in its own run, with a new output at each cut key.
 func (f FileOutline) InPlace(cutKeys [][]byte) *wire.Part {
-	return &wire.Part{Position: f.Position, MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey), CutKeys: cutKeys}
+	return &wire.Part{Position: uint64(f.Position), MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey), CutKeys: cutKeys}
 }

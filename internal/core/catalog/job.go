@@ -13,7 +13,7 @@ import (
 // A Job is reserved runs of one cell, or a part of a merge. It lasts from when it is planned until an attempt commits, or
 // until it is cancelled. Between attempts it waits, and keeps its inputs.
 type Job struct {
-	ID    uint64
+	ID    JobID
 	Table *Table
 	// What went wrong so far. Nil until an attempt ends without committing; replaced, never changed.
 	Trouble *wire.Trouble
@@ -27,7 +27,7 @@ type Job struct {
 	grantedMs         int64  // When its last attempt began. It is not saved, since only the leader that granted it asks.
 	bytes             uint64
 	listed            int // Its index in its table's jobList.
-	positions         []uint64
+	positions         []Position
 	ended             bool
 	// Set for a part of a merge. Its inputs may then be only some files of their runs, and the merge holds the runs.
 	merge *Merge
@@ -35,7 +35,7 @@ type Job struct {
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.
-func (j *Job) Positions() []uint64 { return j.positions }
+func (j *Job) Positions() []Position { return j.positions }
 
 // Merge returns the merge that the job is a part of, or nil.
 func (j *Job) Merge() *Merge { return j.merge }
@@ -90,7 +90,7 @@ func (c *Catalog) reportEnd(j *Job, end AttemptEnd) {
 }
 
 // Waiting returns the job with this id if it needs an attempt, or nil.
-func (c *Catalog) Waiting(id uint64) *Job { return c.waiting[id] }
+func (c *Catalog) Waiting(id JobID) *Job { return c.waiting[id] }
 
 // WaitingJobs returns the jobs that need an attempt, oldest first.
 func (c *Catalog) WaitingJobs() []*Job {
@@ -109,20 +109,20 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	if earlier := c.Granted(owner, claim); earlier != nil {
 		return earlier
 	}
-	t := c.tables[g.GetTable()]
+	t := c.tables[TableID(g.GetTable())]
 	if t == nil || !t.Merging() || Blocked(c.settings, g.GetBuild()) {
 		return NoJob()
 	}
 	var j *Job
 	switch cell := (Cell{Partition: g.GetPartition(), Window: g.GetWindow()}); {
 	case g.GetJob() != 0:
-		j = c.waiting[g.GetJob()]
-		delete(c.waiting, g.GetJob())
+		j = c.waiting[JobID(g.GetJob())]
+		delete(c.waiting, JobID(g.GetJob()))
 	case t.spec.GetPolicy().GetOwnPlanner():
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:
-		j = c.reserve(t, c.lastJob+1, cell, g.GetPositions())
+		j = c.reserve(t, c.lastJob+1, cell, wire.Convert[Position](g.GetPositions()))
 	}
 	if j == nil {
 		return NoJob()
@@ -135,7 +135,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 
 // reserve makes a job of the runs at some positions. It returns nil unless they are all live and
 // unreserved and, where order matters, contiguous among all the cell's runs.
-func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *Job {
+func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *Job {
 	if len(positions) == 0 {
 		return nil
 	}
@@ -174,7 +174,7 @@ func (c *Catalog) reserve(t *Table, id uint64, cell Cell, positions []uint64) *J
 }
 
 // hold reserves runs.
-func (c *Catalog) hold(t *Table, positions []uint64) {
+func (c *Catalog) hold(t *Table, positions []Position) {
 	for _, position := range positions {
 		t.reserved.Set(position, true)
 	}
@@ -282,7 +282,7 @@ func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID
 func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
 		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
-		Job:    &tampv1.Job{Id: j.ID, Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: j.merge.ID()},
+		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
 	if j.lease != nil {

@@ -17,7 +17,7 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 	case filter.GetFailing() && t != nil:
 		jobs = t.Troubled
 	case filter.GetFailing():
-		jobs = func(yield func(*Job) bool) { c.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) }) }
+		jobs = func(yield func(*Job) bool) { c.troubled.Scan(func(_ JobID, j *Job) bool { return yield(j) }) }
 	case t != nil:
 		jobs = slices.Values(t.jobList)
 	}
@@ -53,7 +53,7 @@ func (c *Catalog) eachJob(yield func(*Job) bool) {
 // sorts few, since an index by id would cost every job something for the sake of a rare question.
 func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
 	var oldest []*Job
-	bar := uint64(math.MaxUint64)
+	bar := JobID(math.MaxUint64)
 	cut := func() {
 		if slices.SortFunc(oldest, byJobID); len(oldest) >= n {
 			oldest, bar = oldest[:n], oldest[n-1].ID

@@ -13,7 +13,7 @@ func withJobs(jobs int) *backedUp {
 	c := newBackedUp()
 	c.fill(2*jobs, 2*jobs)
 	for i := range uint64(jobs) {
-		if result := c.beginJob([]uint64{2*i + 1, 2*i + 2}); i%3 == 0 {
+		if result := c.beginJob([]Position{Position(2*i + 1), Position(2*i + 2)}); i%3 == 0 {
 			c.do(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: tokenOf(result)}}})
 		}
 	}

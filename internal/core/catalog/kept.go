@@ -142,8 +142,8 @@ func (c *Catalog) releaseKept() {
 	if b.ReleaseFrom == 0 {
 		return
 	}
-	for t := range c.TablesAfter(b.ReleaseFrom - MaxShards) {
-		b.ReleaseFrom = t.table
+	for t := range c.TablesAfter(TableID(b.ReleaseFrom - MaxShards)) {
+		b.ReleaseFrom = uint64(t.table)
 		if budget <= 0 {
 			return
 		}
@@ -188,7 +188,7 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 }
 
 func (c *Catalog) checkKept(t *Table) error {
-	if from := c.backups.ReleaseFrom; from != 0 && from <= t.table {
+	if from := c.backups.ReleaseFrom; from != 0 && TableID(from) <= t.table {
 		return nil
 	}
 	for _, k := range t.kept {

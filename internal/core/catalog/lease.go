@@ -57,7 +57,7 @@ func (c *Catalog) Overdue(timeMs int64) []uint64 {
 }
 
 // TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
-func (c *Catalog) TableOfToken(token wire.Token) (table uint64, attempt bool) {
+func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
 	if l := c.leases.byCounter[token.Counter]; l != nil {
 		return l.table.table, l.job != nil
 	}
@@ -155,13 +155,13 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
 	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
 	m.lease.Store = c.settings.GetStore()
-	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, l.table.table
+	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, uint64(l.table.table)
 	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
 		m.lease.Revision = l.table.revision
 	}
 	if j := l.job; j != nil {
-		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = j.ID, j.attempts, j.mayDropTombstones
-		m.job.CutKeys, m.job.Merge = j.part.GetCutKeys(), j.merge.ID()
+		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = uint64(j.ID), j.attempts, j.mayDropTombstones
+		m.job.CutKeys, m.job.Merge = j.part.GetCutKeys(), uint64(j.merge.ID())
 		m.lease.Job, m.lease.Table, m.outcome.PackedInputs = &m.job, j.spec(), j.inputs
 	}
 	return &m.outcome

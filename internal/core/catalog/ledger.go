@@ -27,7 +27,7 @@ type ledger struct {
 }
 
 type ledgerEntry struct {
-	table uint64
+	table TableID
 	// Of the whole run, to tell a repeat from another use of the path. 0 for another shard's table.
 	fingerprint uint64
 }
@@ -52,7 +52,7 @@ func (l *ledger) write(w *snapshotWriter) {
 	var page []byte
 	left := l.entries.Len()
 	l.entries.Scan(func(hash uint64, e ledgerEntry) bool {
-		for _, word := range [...]uint64{hash, e.table, e.fingerprint} {
+		for _, word := range [...]uint64{hash, uint64(e.table), e.fingerprint} {
 			page = binary.LittleEndian.AppendUint64(page, word)
 		}
 		left--
@@ -70,7 +70,7 @@ func (l *ledger) loadPage(from *snapshotReader) error {
 		return errors.New("a page of imported paths is cut short")
 	}
 	for r.More() {
-		l.entries.Load(r.Fixed64(), ledgerEntry{r.Fixed64(), r.Fixed64()})
+		l.entries.Load(r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()})
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func (l *ledger) loadPage(from *snapshotReader) error {
 func Reservation(req *tampv1.ImportRequest) *wire.ReservePaths {
 	reservation := &wire.ReservePaths{Table: req.GetId()}
 	if req.GetUndo() {
-		reservation.Paths = []string{undoMark(req.GetId())}
+		reservation.Paths = []string{undoMark(TableID(req.GetId()))}
 	}
 	for _, run := range req.GetRuns() {
 		for _, f := range run.GetFiles() {
@@ -92,7 +92,7 @@ func Reservation(req *tampv1.ImportRequest) *wire.ReservePaths {
 // JudgeReservation returns the refusal that a reservation would get, or nil.
 func (c *Catalog) JudgeReservation(req *wire.ReservePaths) *wire.Outcome {
 	for _, path := range req.GetPaths() {
-		if e, ok := c.ledger.get(path); ok && e.table != req.GetTable() {
+		if e, ok := c.ledger.get(path); ok && e.table != TableID(req.GetTable()) {
 			return c.importedElsewhere(path, e.table)
 		}
 	}
@@ -103,15 +103,15 @@ func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
 	if refusal := c.JudgeReservation(req); refusal != nil {
 		return refusal
 	}
-	if ShardOfTableID(req.GetTable()) != c.shard {
+	if ShardOfTableID(TableID(req.GetTable())) != c.shard {
 		for _, path := range req.GetPaths() {
-			c.ledger.set(path, ledgerEntry{table: req.GetTable()})
+			c.ledger.set(path, ledgerEntry{table: TableID(req.GetTable())})
 		}
 	}
 	return &wire.Outcome{}
 }
 
-func (c *Catalog) importedElsewhere(path string, table uint64) *wire.Outcome {
+func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
 	which := "another table"
 	if t := c.tables[table]; (t != nil && t.dropped) || c.forgotten(table) {
 		which = "a table that was since dropped"

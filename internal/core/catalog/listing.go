@@ -24,7 +24,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 		if !s.In(cells) {
 			continue
 		}
-		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: s.First, Last: s.Last}) {
+		if !replaced(&tampv1.Span{Partition: s.Partition, Window: s.Window, First: uint64(s.First), Last: uint64(s.Last)}) {
 			return
 		}
 		for run := range u.runs.InCell(s.FirstPlace()) {

@@ -36,10 +36,10 @@ func Load(from io.Reader) (*Catalog, error) {
 	}
 	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
-	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), h.GetForgottenTable()
+	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
 	c.credentials, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
-	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), h.GetLastJob(), h.GetLastCounter()
+	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
@@ -74,17 +74,17 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
 	r.upgradeTable(c, h)
-	if last, _, _ := c.tablesInOrder.Max(); h.GetId() <= last || h.GetId() > c.tableID(c.lastTable) {
+	if last, _, _ := c.tablesInOrder.Max(); TableID(h.GetId()) <= last || TableID(h.GetId()) > c.tableID(c.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
-	t := c.addTable(h.GetId(), h.GetSpec())
-	t.version, t.lastPosition = h.GetVersion(), h.GetLastPosition()
+	t := c.addTable(TableID(h.GetId()), h.GetSpec())
+	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
 	t.forgetMs = h.GetForgetMs()
 	if t.forgetMs != 0 {
-		c.spent.Set(timed{t.forgetMs, t.table})
+		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
 	}
 	c.setRetention(t, h.GetRetention())
 	if t.dropped {
@@ -138,16 +138,16 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 	saved := &wire.SavedJob{}
 	r.message(saved)
 	var j *Job
-	m, _ := c.merges.Get(saved.GetMerge())
-	switch t := c.tables[saved.GetTable()]; {
-	case t == nil || c.waiting[saved.GetId()] != nil:
+	m, _ := c.merges.Get(JobID(saved.GetMerge()))
+	switch t := c.tables[TableID(saved.GetTable())]; {
+	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
 	case m != nil:
 		if r.merge != m {
 			r.merge, r.drafts = m, m.drafts()
 		}
-		j = c.addPart(m, saved.GetId(), saved.GetPart(), r.drafts)
+		j = c.addPart(m, JobID(saved.GetId()), saved.GetPart(), r.drafts)
 	default:
-		j = c.reserve(t, saved.GetId(), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, saved.GetPositions())
+		j = c.reserve(t, JobID(saved.GetId()), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, wire.Convert[Position](saved.GetPositions()))
 	}
 	if j == nil {
 		return fmt.Errorf("job %d holds runs that it cannot", saved.GetId())
@@ -163,15 +163,15 @@ func (c *Catalog) loadLease(r *snapshotReader) error {
 	saved := &wire.SavedLease{}
 	r.message(saved)
 	l := &lease{
-		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables[saved.GetTable()], owner: saved.GetOwner(),
+		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables[TableID(saved.GetTable())], owner: saved.GetOwner(),
 		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
 		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
-		job: c.waiting[saved.GetJob()], claim: ClaimID{saved.GetSession(), saved.GetCall()},
+		job: c.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
 	}
 	if l.table == nil || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.byCounter[l.counter] != nil {
 		return fmt.Errorf("lease %d is repeated, or has no table or job", l.counter)
 	}
-	delete(c.waiting, saved.GetJob())
+	delete(c.waiting, JobID(saved.GetJob()))
 	c.addLease(l)
 	return nil
 }

@@ -121,7 +121,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 func saveMarks(marks []runstore.Mark) (saved []*wire.SavedMark) {
 	for _, m := range marks {
 		places := runstore.AppendOrigin(runstore.AppendPlace(runstore.AppendPlace(nil, m.Next), m.Output), m.From)
-		saved = append(saved, &wire.SavedMark{Cells: m.Cells, Through: m.Through, LastHold: m.LastHold, Places: places})
+		saved = append(saved, &wire.SavedMark{Cells: m.Cells, Through: uint64(m.Through), LastHold: m.LastHold, Places: places})
 	}
 	return saved
 }
@@ -130,7 +130,7 @@ func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
 	for _, saved := range marks {
 		r := runstore.NewReader(string(saved.GetPlaces()))
 		t.runs.Marks = append(t.runs.Marks, runstore.Mark{
-			Cells: clone(saved.GetCells()), Through: saved.GetThrough(), LastHold: saved.GetLastHold(),
+			Cells: clone(saved.GetCells()), Through: Position(saved.GetThrough()), LastHold: saved.GetLastHold(),
 			Next: r.Place(), Output: r.Place(), From: r.Origin(),
 		})
 		c.tidying.Set(t.table, t)

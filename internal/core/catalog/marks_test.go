@@ -100,7 +100,7 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	const runs = 3 * tidyRunsPerEntry
 	c := newBackedUp()
 	c.fill(runs, runs)
-	running := c.beginJob([]uint64{runs - 3, runs - 2})
+	running := c.beginJob([]Position{runs - 3, runs - 2})
 	grant := &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: []uint64{runs - 1, runs}}}}
 	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{dropOf(c, &tampv1.Cells{}), running, grant}})
 	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Tidying() {

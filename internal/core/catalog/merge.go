@@ -29,11 +29,11 @@ type Merge struct {
 }
 
 // ID returns the merge's id, which is from the same series as those of jobs. It is 0 for nil.
-func (m *Merge) ID() uint64 {
+func (m *Merge) ID() JobID {
 	if m == nil {
 		return 0
 	}
-	return m.saved.GetId()
+	return JobID(m.saved.GetId())
 }
 
 // State returns the merge's record. It must not be changed.
@@ -42,7 +42,7 @@ func (m *Merge) State() *wire.SavedMerge { return m.saved }
 // Span returns the positions that the merge holds.
 func (m *Merge) Span() Span {
 	positions := m.saved.GetPositions()
-	return Span{Cell: Cell{Partition: m.saved.GetPartition(), Window: m.saved.GetWindow()}, First: positions[0], Last: positions[len(positions)-1]}
+	return Span{Cell: Cell{Partition: m.saved.GetPartition(), Window: m.saved.GetWindow()}, First: Position(positions[0]), Last: Position(positions[len(positions)-1])}
 }
 
 // Runs returns the merge's runs as they are now.
@@ -60,13 +60,13 @@ func (m *Merge) HasRunningPart() bool {
 func (c *Catalog) Merges() []*Merge { return c.merges.Values() }
 
 // Merge returns the merge with this id, or nil.
-func (c *Catalog) Merge(id uint64) *Merge {
+func (c *Catalog) Merge(id JobID) *Merge {
 	m, _ := c.merges.Get(id)
 	return m
 }
 
 // startMerge returns nil unless the runs at the positions are live, unreserved and adjacent.
-func (c *Catalog) startMerge(t *Table, cell Cell, positions []uint64, first *wire.MergeRound) *Merge {
+func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *wire.MergeRound) *Merge {
 	if len(positions) == 0 {
 		return nil
 	}
@@ -74,12 +74,12 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []uint64, first *wir
 	runs := t.runs.Around(s, 1, nil)
 	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
 	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })
-	if !slices.EqualFunc(runs, positions, func(run Run, position uint64) bool { return run.Position == position && !t.reserved.Has(position) }) {
+	if !slices.EqualFunc(runs, positions, func(run Run, position Position) bool { return run.Position == position && !t.reserved.Has(position) }) {
 		return nil
 	}
 	c.lastJob++
 	saved := &wire.SavedMerge{
-		Id: c.lastJob, Table: t.table, Partition: cell.Partition, Window: cell.Window, Positions: positions,
+		Id: uint64(c.lastJob), Table: uint64(t.table), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
 		Purge: first.GetPurge(), MayCut: first.GetMayCut(),
 	}
@@ -93,13 +93,13 @@ func (c *Catalog) addMerge(t *Table, saved *wire.SavedMerge) *Merge {
 	m := &Merge{Table: t, saved: saved}
 	c.merges.Set(m.ID(), m)
 	t.merges = append(t.merges, m)
-	c.hold(t, saved.GetPositions())
+	c.hold(t, wire.Convert[Position](saved.GetPositions()))
 	return m
 }
 
 // grantFirstPart starts a merge, and returns the part that the grant is for. The others wait.
 func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
-	m := c.startMerge(t, cell, g.GetPositions(), g.GetRound())
+	m := c.startMerge(t, cell, wire.Convert[Position](g.GetPositions()), g.GetRound())
 	if m == nil || !c.startRound(m, g.GetRound()) {
 		return nil
 	}
@@ -110,9 +110,9 @@ func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
 }
 
 func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
-	m, t := c.Merge(step.GetMerge()), c.tables[step.GetTable()]
+	m, t := c.Merge(JobID(step.GetMerge())), c.tables[TableID(step.GetTable())]
 	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
-		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions(), step.GetRound())
+		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
 	}
 	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
 		return NoJob()
@@ -154,7 +154,7 @@ func inOrder(a, b *wire.Part) bool {
 }
 
 // addPart makes the job of a part, or returns nil if the part is not sound.
-func (c *Catalog) addPart(m *Merge, id uint64, part *wire.Part, drafts []draft) *Job {
+func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
 	j := &Job{
 		ID: id, Table: m.Table, merge: m, part: part, inputs: filesOfPart(part, drafts),
 		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
@@ -177,7 +177,7 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 	minKey, maxKey := string(part.GetMinKey()), string(part.GetMaxKey())
 	for i := range drafts {
 		d := &drafts[i]
-		if part.GetPosition() != 0 && part.GetPosition() != d.Position {
+		if part.GetPosition() != 0 && Position(part.GetPosition()) != d.Position {
 			continue
 		}
 		first, end := d.overlapping(minKey, maxKey)
@@ -195,7 +195,7 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
 func (c *Catalog) commitPart(j *Job, outputs []File) {
 	m, drafts := j.merge, j.merge.drafts()
-	at := func(position uint64) int {
+	at := func(position Position) int {
 		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
 	}
 	if at(j.output().Position) < 0 {
@@ -240,7 +240,7 @@ func (c *Catalog) giveUp(m *Merge) {
 	}
 	t := m.Table
 	for _, position := range m.saved.GetPositions() {
-		t.reserved.Set(position, false)
+		t.reserved.Set(Position(position), false)
 	}
 	c.merges.Delete(m.ID())
 	t.merges = slices.DeleteFunc(t.merges, func(other *Merge) bool { return other == m })
@@ -256,8 +256,8 @@ func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
 
 func (c *Catalog) loadMerges(merges []*wire.SavedMerge) error {
 	for _, saved := range merges {
-		t := c.tables[saved.GetTable()]
-		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(saved.GetPositions(), t.reserved.Has) {
+		t := c.tables[TableID(saved.GetTable())]
+		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(wire.Convert[Position](saved.GetPositions()), t.reserved.Has) {
 			return fmt.Errorf("merge %d holds runs that it cannot", saved.GetId())
 		}
 		c.addMerge(t, saved)

@@ -13,7 +13,7 @@ import (
 // A folder is what a table's paths are made from.
 type folder struct {
 	root  string
-	table uint64
+	table TableID
 }
 
 func appendIncarnationFolder(b []byte, root string, incarnation uint32) []byte {
@@ -25,7 +25,7 @@ func appendIncarnationFolder(b []byte, root string, incarnation uint32) []byte {
 }
 
 func (f folder) appendFolder(b []byte, incarnation uint32) []byte {
-	return append(strconv.AppendUint(appendIncarnationFolder(b, f.root, incarnation), f.table, 10), '/')
+	return append(strconv.AppendUint(appendIncarnationFolder(b, f.root, incarnation), uint64(f.table), 10), '/')
 }
 
 func (f folder) path(o Origin, name string) string {
@@ -48,7 +48,7 @@ func FirstIncarnation(genesis *tampv1.Genesis, shard uint32) uint32 {
 }
 
 // Prefix returns the start of every path that a lease may write.
-func Prefix(root string, table uint64, token *tampv1.Token) string {
+func Prefix(root string, table TableID, token *tampv1.Token) string {
 	return folder{root, table}.path(Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()}, "")
 }
 
@@ -58,14 +58,14 @@ func (c *Catalog) Folder() string {
 }
 
 // TableFolder returns the start of a table's paths in the current incarnation.
-func (c *Catalog) TableFolder(table uint64) string {
+func (c *Catalog) TableFolder(table TableID) string {
 	return string(folder{c.settings.GetRoot(), table}.appendFolder(nil, c.Incarnation()))
 }
 
 // An ObjectName is the parts of a path that Tamp issued.
 type ObjectName struct {
 	Incarnation uint32
-	Table       uint64
+	Table       TableID
 	Counter     uint64
 	Name        string
 }
@@ -78,15 +78,16 @@ func ParsePath(root, path string) (ObjectName, bool) {
 	// A part that does not parse does not format back to the same path.
 	inc, _ := strconv.ParseUint(incarnation, 16, 32)
 	n := ObjectName{Incarnation: uint32(inc), Name: name}
-	n.Table, _ = strconv.ParseUint(table, 10, 64)
+	id, _ := strconv.ParseUint(table, 10, 64)
+	n.Table = TableID(id)
 	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
 	return n, n.Counter != 0 && validName(name) && folder{root, n.Table}.path(Origin{Incarnation: n.Incarnation, Counter: n.Counter}, name) == path
 }
 
 // ShardOfTableID returns the shard that issued a table id.
-func ShardOfTableID(id uint64) uint32 { return uint32(id & (MaxShards - 1)) }
+func ShardOfTableID(id TableID) uint32 { return uint32(id & (MaxShards - 1)) }
 
-func (c *Catalog) tableID(number uint64) uint64 { return number<<shardBits | uint64(c.shard) }
+func (c *Catalog) tableID(number uint64) TableID { return TableID(number<<shardBits | uint64(c.shard)) }
 
 // validName reports whether a name is safe in a URL and as a file name on any store.
 func validName(name string) bool {

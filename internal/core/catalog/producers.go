@@ -168,7 +168,7 @@ func (t *Table) judgeSequences(sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
 	for _, s := range sequences {
 		last := t.Sequence(s.GetProducer())
-		if s.GetLast() > last && (last > 0 || t.lastPosition != t.importedRuns) {
+		if s.GetLast() > last && (last > 0 || t.lastPosition != Position(t.importedRuns)) {
 			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"the table is in use, and has producer %q at %d, not %d: import into a new table", s.GetProducer(), last, s.GetLast())
 		}

@@ -53,7 +53,7 @@ func conflict(format string, args ...any) *wire.Outcome {
 
 // judgeReplacement returns nil if the cells are as they were read, and otherwise the answer.
 func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
-	if r.GetTableId() != t.table || r.GetIncarnation() != t.incarnation {
+	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
 	}
 	now, ok := t.cellVersions(r.GetCells())
@@ -65,7 +65,7 @@ func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
 		switch {
 		case i == len(now) || now[i].Compare(cell) > 0:
 			return conflict("%s was emptied after it was read: read the cells again", cell.Describe())
-		case now[i].Cell != cell || now[i].written != read.GetWritten():
+		case now[i].Cell != cell || now[i].written != Version(read.GetWritten()):
 			return now[i].conflict()
 		}
 	}
@@ -77,7 +77,7 @@ func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
 
 type cellVersion struct {
 	Cell
-	written uint64
+	written Version
 }
 
 func (v cellVersion) conflict() *wire.Outcome {

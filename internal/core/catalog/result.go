@@ -59,7 +59,7 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 			if len(paths) == 0 {
 				var in folder
 				in, prefix = prefixOf(f.GetPath(), r.GetToken())
-				r.Root, r.Table = in.root, in.table
+				r.Root, r.Table = in.root, uint64(in.table)
 			}
 			name, ok := strings.CutPrefix(f.GetPath(), prefix)
 			switch {
@@ -95,7 +95,7 @@ func prefixOf(path string, token *tampv1.Token) (folder, string) {
 	}
 	// A number that does not parse does not format back to the same path.
 	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
-	in := folder{path[:rootEnd], table}
+	in := folder{path[:rootEnd], TableID(table)}
 	prefix := in.appendPrefix(make([]byte, 0, 128), Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()})
 	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
 		return folder{}, ""

@@ -1,9 +1,16 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/core/runstore"
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
-// The values in which the catalog speaks of runs.
+// The values in which the catalog speaks of tables, jobs and runs.
 type (
+	TableID    = wire.TableID
+	JobID      = wire.JobID
+	Position   = runstore.Position
+	Version    = runstore.Version
 	Cell       = runstore.Cell
 	Place      = runstore.Place
 	Span       = runstore.Span

@@ -65,7 +65,7 @@ func TestScripts(t *testing.T) {
 					}
 				}
 			case "orphans":
-				fmt.Fprintln(&out, c.Sweep([]uint64{64}).Orphans(strings.Fields(d.Input)))
+				fmt.Fprintln(&out, c.Sweep([]TableID{64}).Orphans(strings.Fields(d.Input)))
 			case "tables":
 				for table := range c.TablesAfter(0) {
 					fmt.Fprintf(&out, "table %d %q, dropped: %v\n", table.ID(), table.Spec().GetName(), table.Dropped())

@@ -21,9 +21,9 @@ type JobImage struct {
 }
 
 type hold struct {
-	job       uint64
+	job       JobID
 	state     tampv1.RunState
-	positions []uint64
+	positions []Position
 }
 
 // JobImage takes time in proportion to the table's jobs, however many runs it has.
@@ -53,14 +53,14 @@ func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
 		}
 		countCell(s, cell.Depth)
 	})
-	shown := map[uint64]*tampv1.RunSketch{}
+	shown := map[Position]*tampv1.RunSketch{}
 	for _, cell := range chosen {
 		s.Cells = append(s.Cells, im.image.sketchCell(cell, shown))
 	}
 	for _, h := range im.holds {
 		for _, position := range h.positions {
 			if run := shown[position]; run != nil {
-				run.Job, run.State = h.job, h.state
+				run.Job, run.State = uint64(h.job), h.state
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func countCell(s *tampv1.Sketch, depth uint64) {
 }
 
 // sketchCell also enters each run that it shows under its position.
-func (im *Image) sketchCell(cell runstore.CellSize, shown map[uint64]*tampv1.RunSketch) *tampv1.CellSketch {
+func (im *Image) sketchCell(cell runstore.CellSize, shown map[Position]*tampv1.RunSketch) *tampv1.CellSketch {
 	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.Depth, Bytes: cell.Bytes}
 	for run := range im.RunsIn(cell.Cell) {
 		if len(out.Runs) == sketchRuns {

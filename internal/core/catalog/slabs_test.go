@@ -29,8 +29,8 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 		for step := range 400 {
 			window := random.Int64N(3)
 			last := lazy.Table("t").lastPosition
-			s := Span{Cell: Cell{Window: window}, First: last - min(last, random.Uint64N(30))}
-			s.Last = s.First + random.Uint64N(20)
+			s := Span{Cell: Cell{Window: window}, First: last - min(last, Position(random.Uint64N(30)))}
+			s.Last = s.First + Position(random.Uint64N(20))
 			margin := []int{0, 1, 1, 5, 40}[random.IntN(5)]
 			runs := lazy.Table("t").Around(s, margin, nil)
 			if want := eager.Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.Record == b.Record }) {
@@ -46,7 +46,7 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 					grant := &wire.Grant{Table: MaxShards, Window: window, Call: uint64(step)}
 					var rows uint64
 					for _, run := range runs {
-						grant.Positions, rows = append(grant.Positions, run.Position), rows+run.Facts().Rows
+						grant.Positions, rows = append(grant.Positions, uint64(run.Position)), rows+run.Facts().Rows
 					}
 					both(&wire.Command{Op: &wire.Command_Grant{Grant: grant}})
 					both(resultOf(&tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: lazy.lastCounter}}, 1, rows))

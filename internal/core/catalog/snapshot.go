@@ -19,7 +19,7 @@ const snapshotVersion = 2
 // A frozen catalog is written out while the live one moves on.
 type frozen struct {
 	header *wire.CatalogHeader
-	images *btree.Map[uint64, *Image]
+	images *btree.Map[TableID, *Image]
 	jobs   []Job
 	leases []*wire.SavedLease
 	pages  []verdictPage
@@ -59,12 +59,12 @@ func (c *Catalog) Freeze() io.WriterTo {
 	}
 	for _, l := range c.leases.byDeadline {
 		saved := &wire.SavedLease{
-			Counter: l.counter, Kind: l.kind, Table: l.table.table, Owner: l.owner,
+			Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
 			DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
 			Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
 		}
 		if l.job != nil {
-			saved.Job = l.job.ID
+			saved.Job = uint64(l.job.ID)
 			f.jobs = append(f.jobs, *l.job)
 		}
 		f.leases = append(f.leases, saved)
@@ -76,9 +76,9 @@ func (c *Catalog) Freeze() io.WriterTo {
 	f.header = &wire.CatalogHeader{
 		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
-		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: c.lastJob, LastCounter: c.lastCounter, Totals: clone(c.totals),
+		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
-		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: c.forgottenTable,
+		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
 		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
@@ -91,16 +91,16 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 	w := &snapshotWriter{out: bufio.NewWriterSize(to, 64<<10)}
 	w.length(snapshotVersion)
 	w.message(f.header)
-	f.images.Scan(func(_ uint64, im *Image) bool {
+	f.images.Scan(func(_ TableID, im *Image) bool {
 		w.table(im)
 		return w.err == nil
 	})
-	for _, j := range sorted(f.jobs, func(j Job) uint64 { return j.ID }) {
+	for _, j := range sorted(f.jobs, func(j Job) uint64 { return uint64(j.ID) }) {
 		w.message(&wire.SavedJob{
-			Id: j.ID, Table: j.Table.table, Partition: j.spans[0].Partition, Window: j.spans[0].Window,
-			Positions: j.Positions(), MayDropTombstones: j.mayDropTombstones,
+			Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
+			Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
 			Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
-			Merge: j.merge.ID(), Part: j.part,
+			Merge: uint64(j.merge.ID()), Part: j.part,
 		})
 	}
 	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {
@@ -153,13 +153,13 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 
 func (w *snapshotWriter) table(im *Image) {
 	header := &wire.TableHeader{
-		Spec: im.spec, Version: im.version, LastPosition: im.lastPosition,
+		Spec: im.spec, Version: uint64(im.version), LastPosition: uint64(im.lastPosition),
 		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Exported: im.exported, Revision: im.revision,
 		Collected: im.garbage.collected, Held: im.garbage.held,
 		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
 		Kept:      uint64(len(im.kept)),
 		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
-		Id: im.table, ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
+		Id: uint64(im.table), ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
 	}
 	im.producers.Scan(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))

@@ -21,7 +21,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 	commit := func(o *wire.Outcome, window int64, rows uint64, names ...string) {
 		req := &tampv1.CommitRequest{Token: o.GetLease().GetToken()}
 		for _, name := range names {
-			f := &tampv1.File{Path: Prefix(o.GetRoot(), o.GetTableId(), req.GetToken()) + name, Bytes: 1, Rows: rows}
+			f := &tampv1.File{Path: Prefix(o.GetRoot(), TableID(o.GetTableId()), req.GetToken()) + name, Bytes: 1, Rows: rows}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
 		}
 		one(&wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
@@ -32,7 +32,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 		table := c.Table("t")
 		window, first := int64(table.lastPosition), table.lastPosition+1
 		commit(one(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}), window, 1, "a", "b")
-		grant := &wire.Grant{Table: table.ID(), Window: window, Positions: []uint64{first, first + 1}, Call: first, Build: []string{"", "v1", "v2"}[i%3]}
+		grant := &wire.Grant{Table: uint64(table.ID()), Window: window, Positions: []uint64{uint64(first), uint64(first + 1)}, Call: uint64(first), Build: []string{"", "v1", "v2"}[i%3]}
 		if lease := one(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}); i < n-1 {
 			commit(lease, 0, 2, "c")
 		}
@@ -55,7 +55,7 @@ func TestFrozenStateIgnoresLaterChanges(t *testing.T) {
 }
 
 func collectedThrough(c *Catalog, n uint64) *wire.Collected {
-	return &wire.Collected{Table: c.Table("t").ID(), Through: n, Incarnation: c.Incarnation()}
+	return &wire.Collected{Table: uint64(c.Table("t").ID()), Through: n, Incarnation: c.Incarnation()}
 }
 
 func TestVerdictsAreKeptForTheirTimeAndThenForgotten(t *testing.T) {

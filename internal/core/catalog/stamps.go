@@ -82,7 +82,7 @@ func (c *Catalog) stampStep(step *wire.StampStep) *wire.Outcome {
 // recall marks again the exports and revocations that a loss of history has undone.
 func (c *Catalog) recall(step *wire.StampStep) {
 	for _, id := range step.Exported {
-		if t := c.tables[id]; t != nil && !t.exported {
+		if t := c.tables[TableID(id)]; t != nil && !t.exported {
 			c.touch(t)
 			t.deletingPaused, t.exported = true, true
 			t.revision++
@@ -98,7 +98,7 @@ func (c *Catalog) recall(step *wire.StampStep) {
 func (t *tableState) Exported() bool { return t.exported }
 
 // Image returns the table as the sweep sees it. It is nil for one that has no orphans.
-func (s *Sweep) Image(table uint64) *Image { return s.images[table] }
+func (s *Sweep) Image(table TableID) *Image { return s.images[table] }
 
 // LiveFiles yields every file of the table.
 func (im *Image) LiveFiles(yield func(*tampv1.File) bool) {

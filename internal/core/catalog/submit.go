@@ -47,13 +47,13 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
 	}
 	var (
-		positions []uint64
+		positions []Position
 		size      int
 		holder    *Job
 	)
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
-		at, path := Place{Cell: cellOf(input), Position: input.GetPosition()}.Span(), input.GetFiles()[0].GetPath()
+		at, path := Place{Cell: cellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
 		c.runs = t.runs.Around(at, 0, c.runs)
 		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
 			return Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
@@ -69,7 +69,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	}
 	switch {
 	case holder != nil && slices.Equal(holder.positions, positions):
-		return &wire.Outcome{Job: holder.ID}
+		return &wire.Outcome{Job: uint64(holder.ID)}
 	case holder != nil:
 		return Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
 	case size > MaxJobPackedBytes:
@@ -85,7 +85,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
 	}
 	c.wait(j)
-	return &wire.Outcome{Job: j.ID}
+	return &wire.Outcome{Job: uint64(j.ID)}
 }
 
 // holds reports whether one of a run's files has a path.

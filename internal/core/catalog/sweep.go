@@ -9,14 +9,14 @@ type Sweep struct {
 	incarnation uint32
 	issued      issuedTokens
 	open        openTokens
-	images      map[uint64]*Image
+	images      map[TableID]*Image
 }
 
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
-func (c *Catalog) Sweep(tables []uint64) *Sweep {
+func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
 		root: c.settings.GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
-		open: c.openTokens(), images: map[uint64]*Image{},
+		open: c.openTokens(), images: map[TableID]*Image{},
 	}
 	for _, id := range tables {
 		if image := c.imageOf(id); image != nil && !image.deletingPaused && !c.deletingStopped() {
@@ -28,7 +28,7 @@ func (c *Catalog) Sweep(tables []uint64) *Sweep {
 
 // TakeSuspects returns the tables in which a lease has closed without committing since the last
 // call. It is a hint for where to sweep first, and no part of the replicated state.
-func (c *Catalog) TakeSuspects() []uint64 {
+func (c *Catalog) TakeSuspects() []TableID {
 	tables := c.suspects.Keys()
 	c.suspects.Clear()
 	return tables
@@ -50,13 +50,13 @@ func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
 // they are neither live nor waiting as garbage. It reads through each table that the paths name.
 func (s *Sweep) Orphans(paths []string) []string {
 	type key struct {
-		table uint64
+		table TableID
 		from  Origin
 		name  string
 	}
 	candidates := map[key]bool{}
 	keys := make([]key, len(paths))
-	tables := map[uint64]*Image{}
+	tables := map[TableID]*Image{}
 	for i, path := range paths {
 		if n, closed := s.parse(path); closed {
 			keys[i] = key{n.Table, Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name}
@@ -112,7 +112,7 @@ func (g *garbageLog) bodies(yield func(string) bool) {
 }
 
 // Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
-func (c *Catalog) Unknown(table uint64, paths []string) func() []string {
+func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 	image, root, incarnation, issued := c.imageOf(table), c.settings.GetRoot(), c.Incarnation(), c.issuedTokens()
 	if image == nil {
 		return func() []string { return paths }

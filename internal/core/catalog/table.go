@@ -15,10 +15,10 @@ type Table struct {
 	tableState
 	// The runs that jobs and merges hold, and those of them that are quarantined.
 	reserved, quarantinedRuns Positions
-	merges                    []*Merge                 // By rising id.
-	jobList                   []*Job                   // In no order.
-	pins                      btree.Set[uint64]        // Their counters.
-	troubled                  *btree.Map[uint64, *Job] // Nil until a job goes wrong.
+	merges                    []*Merge                // By rising id.
+	jobList                   []*Job                  // In no order.
+	pins                      btree.Set[uint64]       // Their counters.
+	troubled                  *btree.Map[JobID, *Job] // Nil until a job goes wrong.
 	rank                      rank
 
 	image      *Image   // Nil if the table has changed since the last was made.
@@ -34,9 +34,9 @@ type tableState struct {
 	folder
 	spec           *tampv1.TableSpec // Replaced, never changed.
 	incarnation    uint32            // The catalog's.
-	version        uint64
+	version        Version
 	revision       uint64
-	lastPosition   uint64
+	lastPosition   Position
 	lowestWindow   int64 // While the table is not tidying, no run has a lower one.
 	dropped        bool
 	mergingPaused  bool
@@ -78,7 +78,7 @@ func (s *size) add(run *Run, facts *Facts) {
 var firstPlace = Place{Cell: Cell{Window: math.MinInt64}}
 
 // ID returns the table's id.
-func (t *tableState) ID() uint64 { return t.table }
+func (t *tableState) ID() TableID { return t.table }
 
 // Spec returns the table's spec, with defaults filled in. It must not be changed.
 func (t *tableState) Spec() *tampv1.TableSpec { return t.spec }
@@ -154,17 +154,17 @@ func (t *Table) IsOldest(at Place) bool {
 func (t *Table) OpenMerges() int { return len(t.merges) }
 
 // Quarantined reports whether the run at a position is quarantined, or has a file that is.
-func (t *Table) Quarantined(position uint64) bool {
+func (t *Table) Quarantined(position Position) bool {
 	return t.quarantined > 0 && t.quarantinedRuns.Has(position)
 }
 
 // Reserved reports whether a job holds the run at a position.
-func (t *Table) Reserved(position uint64) bool { return t.reserved.Has(position) }
+func (t *Table) Reserved(position Position) bool { return t.reserved.Has(position) }
 
 // Info describes the table.
 func (t *tableState) Info() *tampv1.Table {
 	return &tampv1.Table{
-		Id: t.table, Incarnation: t.incarnation, Spec: t.spec, Version: t.version,
+		Id: uint64(t.table), Incarnation: t.incarnation, Spec: t.spec, Version: uint64(t.version),
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
 		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.bytes, BackupBytes: t.keptBytes,
@@ -205,7 +205,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 	return s, counter.Pairs
 }
 
-func (c *Catalog) addTable(id uint64, spec *tampv1.TableSpec) *Table {
+func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
 		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
 		runs: runstore.NewList(), producers: newProducers(),

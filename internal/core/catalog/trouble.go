@@ -34,7 +34,7 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 		trouble.Strikes++
 		trouble.Outages, trouble.Reason = 0, why.GetReason()
 		if position := j.positionOf(why.GetBadPath()); position != 0 {
-			blames := append(trouble.GetBlames(), &wire.Blame{Position: position, Path: why.GetBadPath(), Worker: j.worker})
+			blames := append(trouble.GetBlames(), &wire.Blame{Position: uint64(position), Path: why.GetBadPath(), Worker: j.worker})
 			trouble.Blames = blames[max(0, len(blames)-maxBlames):]
 		}
 	}
@@ -45,7 +45,7 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 }
 
 // positionOf returns the position of the input that holds a path, or 0.
-func (j *Job) positionOf(path string) uint64 {
+func (j *Job) positionOf(path string) Position {
 	for run := range runstore.Each(j.inputs) {
 		if j.Table.holds(run, path) {
 			return run.Position
@@ -56,18 +56,18 @@ func (j *Job) positionOf(path string) uint64 {
 
 // narrow replaces a waiting job by smaller ones, or by one that is quarantined.
 func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
-	j, bad := c.waiting[req.GetJob()], req.GetQuarantine()
-	if j == nil || (bad == 0 && j.Indivisible()) || (bad != 0 && !slices.Contains(j.positions, bad)) {
+	j, bad := c.waiting[JobID(req.GetJob())], req.GetQuarantine()
+	if j == nil || (bad == 0 && j.Indivisible()) || (bad != 0 && !slices.Contains(j.positions, Position(bad))) {
 		return NoJob()
 	}
 	var pieces []*Job
 	switch {
 	case j.merge == nil:
-		pieces = c.narrowRuns(j, bad)
+		pieces = c.narrowRuns(j, Position(bad))
 	case bad == 0:
 		pieces = c.splitPart(j)
 	default:
-		pieces = c.isolateFile(j, bad, req.GetPath())
+		pieces = c.isolateFile(j, Position(bad), req.GetPath())
 	}
 	for _, piece := range pieces {
 		trouble := clone(j.Trouble)
@@ -83,11 +83,11 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 }
 
 // narrowRuns replaces a job of whole runs by its two halves, or by the bad run if that is not 0.
-func (c *Catalog) narrowRuns(j *Job, bad uint64) (pieces []*Job) {
+func (c *Catalog) narrowRuns(j *Job, bad Position) (pieces []*Job) {
 	half := len(j.positions) / 2
-	parts := [][]uint64{j.positions[:half], j.positions[half:]}
+	parts := [][]Position{j.positions[:half], j.positions[half:]}
 	if bad != 0 {
-		parts = [][]uint64{{bad}}
+		parts = [][]Position{{bad}}
 	}
 	c.cancel(j)
 	for _, part := range parts {
@@ -118,17 +118,17 @@ func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 
 // isolateFile gives a merge up, and holds the run of its bad file with a job that rewrites only that file.
 // Without a path, the bad file is the run's first in the job.
-func (c *Catalog) isolateFile(j *Job, position uint64, path string) []*Job {
+func (c *Catalog) isolateFile(j *Job, position Position, path string) []*Job {
 	t, part := j.Table, (*wire.Part)(nil)
 	for run := range runstore.Each(j.inputs) {
 		for f := range run.EachFile() {
 			if run.Position == position && (part == nil || t.path(f.Origin, f.Name) == path) {
-				part = &wire.Part{Position: position, MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey)}
+				part = &wire.Part{Position: uint64(position), MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey)}
 			}
 		}
 	}
 	c.giveUp(j.merge)
-	m := c.startMerge(t, j.spans[0].Cell, []uint64{position}, nil)
+	m := c.startMerge(t, j.spans[0].Cell, []Position{position}, nil)
 	m.saved.Ending = true
 	return []*Job{c.addPart(m, c.lastJob+1, part, m.drafts())}
 }

@@ -18,9 +18,9 @@ import (
 // The table's own shard logs it with the drop, and LedgerShard only afterwards, so no path ever has two tables.
 
 // undoMark is the ledger's key for a table's mark. No path has a control character, so none is like it.
-func undoMark(table uint64) string { return "\x00undone " + strconv.FormatUint(table, 10) }
+func undoMark(table TableID) string { return "\x00undone " + strconv.FormatUint(uint64(table), 10) }
 
-func (l *ledger) undone(table uint64) bool {
+func (l *ledger) undone(table TableID) bool {
 	e, ok := l.entries.Get(xxhash.Sum64String(undoMark(table)))
 	return ok && e.table == table
 }
@@ -28,17 +28,17 @@ func (l *ledger) undone(table uint64) bool {
 // judgeUndo returns a refusal, or the table as it is.
 func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	name := req.GetTable()
-	id := cmp.Or(req.GetId(), c.droppedIDs[name])
+	id := cmp.Or(TableID(req.GetId()), c.droppedIDs[name])
 	if c.ledger.undone(id) {
-		return &wire.Outcome{Table: &tampv1.Table{Id: id, Spec: &tampv1.TableSpec{Name: name}}}
+		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}
 	t := c.byName[name]
-	if t == nil || t.table != req.GetId() {
+	if t == nil || t.table != TableID(req.GetId()) {
 		return noTable(name)
 	}
 	var use string
 	switch {
-	case t.lastPosition != t.importedRuns:
+	case t.lastPosition != Position(t.importedRuns):
 		use = "it has been written to"
 	case t.size.runs != t.importedRuns || t.garbage.last > 0 || len(t.kept) > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
@@ -54,9 +54,9 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 
 // undoImport takes a table that judgeUndo has passed.
 func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
-	if id := table.GetId(); !c.ledger.undone(id) {
-		t := c.tables[id]
-		c.ledger.set(undoMark(id), ledgerEntry{table: id})
+	if id := table.GetId(); !c.ledger.undone(TableID(id)) {
+		t := c.tables[TableID(id)]
+		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
 		c.touch(t)
 		t.runs.FlushAll()
 		t.runs = runstore.NewList() // So that the drop finds no file to make garbage of.

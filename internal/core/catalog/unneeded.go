@@ -35,7 +35,7 @@ func (c *Catalog) keepUnneeded(t *Table, body string) {
 
 // releaseUnneeded keeps each record's output, which may have gone missing since it was checked.
 func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
-	t := c.tables[req.GetId()]
+	t := c.tables[TableID(req.GetId())]
 	if t == nil {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}
@@ -68,9 +68,9 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 }
 
 // WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
-func (c *Catalog) WithUnneeded(after uint64) func(yield func(*Table) bool) {
+func (c *Catalog) WithUnneeded(after TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		c.withUnneeded.Ascend(after+1, func(_ uint64, t *Table) bool { return yield(t) })
+		c.withUnneeded.Ascend(after+1, func(_ TableID, t *Table) bool { return yield(t) })
 	}
 }
 
@@ -85,7 +85,7 @@ func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool)
 			}
 			size += len(body)
 			if size >= partBytes || number == im.unneeded.last {
-				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: im.table, Dropped: im.dropped, Paths: paths, Through: number}) {
+				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: uint64(im.table), Dropped: im.dropped, Paths: paths, Through: number}) {
 					return
 				}
 				paths, size = nil, 0

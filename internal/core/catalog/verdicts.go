@@ -29,8 +29,8 @@ var (
 	duplicateVerdict = verdict{state: uint64(endDuplicate)}
 )
 
-func committedVerdict(version, fingerprint uint64) verdict {
-	return verdict{version<<endBits | uint64(endCommitted), fingerprint}
+func committedVerdict(version Version, fingerprint uint64) verdict {
+	return verdict{uint64(version)<<endBits | uint64(endCommitted), fingerprint}
 }
 
 func (v verdict) end() end { return end(v.state & (1<<endBits - 1)) }
@@ -43,15 +43,15 @@ func (v verdict) outcome() *wire.Outcome {
 		endDuplicate: tampv1.VerdictKind_VERDICT_KIND_DUPLICATE,
 		endLate:      tampv1.VerdictKind_VERDICT_KIND_LATE,
 	}[v.end()]
-	return verdictOutcome(kind, v.state>>endBits, "")
+	return verdictOutcome(kind, Version(v.state>>endBits), "")
 }
 
-func verdictOutcome(kind tampv1.VerdictKind, version uint64, reason string) *wire.Outcome {
+func verdictOutcome(kind tampv1.VerdictKind, version Version, reason string) *wire.Outcome {
 	m := new(struct {
 		outcome wire.Outcome
 		verdict tampv1.Verdict
 	})
-	m.verdict.Kind, m.verdict.Version, m.verdict.Reason = kind, version, reason
+	m.verdict.Kind, m.verdict.Version, m.verdict.Reason = kind, uint64(version), reason
 	m.outcome.Verdict = &m.verdict
 	return &m.outcome
 }

@@ -15,14 +15,14 @@ const warmBatch = 32
 // A warmer holds the tables and the hashes of the cells that the next results write to.
 type warmer struct {
 	n      int
-	ids    [warmBatch]uint64
+	ids    [warmBatch]TableID
 	hashes [warmBatch]uint64
 }
 
 // note adds a command to the batch, if it is a result that has runs.
 func (w *warmer) note(result string) {
 	if table, runs := wire.PeekResult(result); table != 0 && runs != "" {
-		w.ids[w.n], w.hashes[w.n] = table, runstore.HashCell(table, runstore.FirstCell(runs))
+		w.ids[w.n], w.hashes[w.n] = table, runstore.HashCell(uint64(table), runstore.FirstCell(runs))
 		w.n++
 	}
 }
@@ -38,7 +38,7 @@ func (c *Catalog) warm(w *warmer) {
 	}
 	for _, t := range tables[:w.n] {
 		if t != nil {
-			sum += t.version + t.size.runs + t.changedIn + t.runs.Digest() + t.optionsRevision + uint64(t.spec.MergeRule)
+			sum += uint64(t.version) + t.size.runs + t.changedIn + t.runs.Digest() + t.optionsRevision + uint64(t.spec.MergeRule)
 		}
 	}
 	for _, t := range tables[:w.n] {

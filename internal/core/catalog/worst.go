@@ -70,7 +70,7 @@ func (c *Catalog) countTroubled(j *Job, n int64) {
 	case setbacks == 0:
 	case n > 0:
 		if j.Table.troubled == nil {
-			j.Table.troubled = &btree.Map[uint64, *Job]{}
+			j.Table.troubled = &btree.Map[JobID, *Job]{}
 		}
 		c.troubled.Set(j.ID, j)
 		j.Table.troubled.Set(j.ID, j)
@@ -83,7 +83,7 @@ func (c *Catalog) countTroubled(j *Job, n int64) {
 // Troubled yields the table's jobs that have failed or are quarantined, oldest first.
 func (t *Table) Troubled(yield func(*Job) bool) {
 	if t.troubled != nil {
-		t.troubled.Scan(func(_ uint64, j *Job) bool { return yield(j) })
+		t.troubled.Scan(func(_ JobID, j *Job) bool { return yield(j) })
 	}
 }
 

@@ -27,7 +27,7 @@ func BenchmarkJob(b *testing.B) {
 		req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 		for i := range runs {
 			f := &tampv1.File{
-				Path:  catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i),
+				Path:  catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i),
 				Bytes: rows << 10, Rows: rows, MinKey: key, MaxKey: key, Digest: &rows,
 			}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})

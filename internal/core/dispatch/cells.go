@@ -35,7 +35,8 @@ type cell struct {
 
 // A hint names a run whose blocks may have work.
 type hint struct {
-	position, number uint64
+	position catalog.Position
+	number   uint64
 	// The smallest block to look at.
 	size uint64
 	// What the block holds, if the hint is for a block that has just filled.
@@ -204,7 +205,7 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 }
 
 // Reserved implements catalog.Observer.
-func (d *Dispatcher) Reserved(of *catalog.Table, positions []uint64) {
+func (d *Dispatcher) Reserved(of *catalog.Table, positions []catalog.Position) {
 	if t := d.tables[of.ID()]; t != nil {
 		for _, position := range positions {
 			t.tentative.Set(position, false)

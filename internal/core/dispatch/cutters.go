@@ -58,7 +58,7 @@ func (d *Dispatcher) giveUpWithoutCutters() {
 			continue
 		}
 		delete(d.retries.due, w.ID)
-		cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: w.ID}
+		cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: uint64(w.ID)}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
 	}
 	d.waitingForCutters = nil

@@ -56,7 +56,7 @@ type plans struct {
 	leading     bool
 	loggedAgeMs int64
 
-	tables   map[uint64]*table
+	tables   map[catalog.TableID]*table
 	formats  []*format // By name.
 	turn     int       // Rotates among the formats of a poll.
 	timers   indexedHeap[*table]
@@ -65,9 +65,9 @@ type plans struct {
 	failures failures
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
-	idleMerges        []uint64
+	idleMerges        []catalog.JobID
 	waitingForCutters []*table
-	tidied            map[uint64]bool // Merges that have had their one round for tidying.
+	tidied            map[catalog.JobID]bool // Merges that have had their one round for tidying.
 
 	waited time.Duration
 	misses int
@@ -116,7 +116,7 @@ func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
-		tables: map[uint64]*table{}, timers: newTableTimers(), retries: newRetries(), tidied: map[uint64]bool{},
+		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(), tidied: map[catalog.JobID]bool{},
 	}
 	d.catalog.Observe(d)
 	for t := range d.catalog.TablesAfter(0) {
@@ -233,18 +233,18 @@ func (d *Dispatcher) TakeDecisions() []*wire.Command {
 
 // Settle ends the tentative reservation of a command that was applied, refused or lost.
 func (d *Dispatcher) Settle(cmd *wire.Command) {
-	if step := cmd.GetMergeStep(); step != nil && d.tables[step.GetTable()] != nil {
-		d.unreserve(d.tables[step.GetTable()], catalog.Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions())
+	if step := cmd.GetMergeStep(); step != nil && d.tables[catalog.TableID(step.GetTable())] != nil {
+		d.unreserve(d.tables[catalog.TableID(step.GetTable())], catalog.Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[catalog.Position](step.GetPositions()))
 	}
 	g := cmd.GetGrant()
-	t := d.tables[g.GetTable()]
+	t := d.tables[catalog.TableID(g.GetTable())]
 	if t == nil {
 		return
 	}
 	t.format.tentative--
 	t.unsettled--
-	refused := d.unreserve(t, catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
-	if j := d.catalog.Waiting(g.GetJob()); j != nil && !d.retries.scheduled(j.ID) {
+	refused := d.unreserve(t, catalog.Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, wire.Convert[catalog.Position](g.GetPositions()))
+	if j := d.catalog.Waiting(catalog.JobID(g.GetJob())); j != nil && !d.retries.scheduled(j.ID) {
 		refused = true
 		d.JobWaits(j)
 	}
@@ -254,7 +254,7 @@ func (d *Dispatcher) Settle(cmd *wire.Command) {
 }
 
 // unreserve offers runs again if they are still reserved only tentatively, and reports whether they were.
-func (d *Dispatcher) unreserve(t *table, cell catalog.Cell, positions []uint64) (were bool) {
+func (d *Dispatcher) unreserve(t *table, cell catalog.Cell, positions []catalog.Position) (were bool) {
 	for _, position := range positions {
 		were = t.tentative.Set(position, false) || were
 	}

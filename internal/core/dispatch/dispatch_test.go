@@ -63,7 +63,7 @@ func (r *rig) lead() {
 func (r *rig) commit(lease *wire.Outcome, window int64, sizes ...uint64) {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	for i, size := range sizes {
-		path := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i)
+		path := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size, Tombstones: new(uint64)}}})
 	}
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
@@ -100,7 +100,7 @@ func (r *rig) grant(g *wire.Grant) *wire.Outcome {
 func (r *rig) start() *wire.Outcome { return r.grant(r.plan("w")) }
 
 func inputs(job *wire.Outcome) []*tampv1.Run {
-	return catalog.Unpack(job.GetPackedInputs(), job.GetRoot(), job.GetTableId())
+	return catalog.Unpack(job.GetPackedInputs(), job.GetRoot(), catalog.TableID(job.GetTableId()))
 }
 
 func (r *rig) merge(job *wire.Outcome) {

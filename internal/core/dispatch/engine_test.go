@@ -53,7 +53,7 @@ func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (by
 			cuts, cut = cuts[1:], !e.ignoresCuts
 		}
 		if f == nil || cut || (f.Bytes >= target && r.key != rows[i-1].key) {
-			prefix := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), lease.GetLease().GetToken())
+			prefix := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), lease.GetLease().GetToken())
 			e.jobPrefixes[prefix[:len(prefix)-1]] = lease.GetLease().GetJob() != nil
 			f = &tampv1.File{Path: fmt.Sprint(prefix, len(run.Files)), MinKey: key}
 			if run.Files = append(run.Files, f); !e.countsNoTombstones {

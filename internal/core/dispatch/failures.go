@@ -31,7 +31,7 @@ type failures struct {
 type failingWorker struct {
 	inARow   int
 	failedAt time.Duration
-	tables   map[uint64]*pairBackoff
+	tables   map[catalog.TableID]*pairBackoff
 }
 
 type pairBackoff struct {
@@ -39,7 +39,7 @@ type pairBackoff struct {
 	pause, until time.Duration
 }
 
-func (f *failures) note(now time.Duration, worker string, table uint64, end catalog.AttemptEnd) {
+func (f *failures) note(now time.Duration, worker string, table catalog.TableID, end catalog.AttemptEnd) {
 	w := f.workers[worker]
 	if end.Committed && w != nil {
 		w.inARow = 0
@@ -53,7 +53,7 @@ func (f *failures) note(now time.Duration, worker string, table uint64, end cata
 		if f.workers == nil {
 			f.workers = map[string]*failingWorker{}
 		}
-		w = &failingWorker{tables: map[uint64]*pairBackoff{}}
+		w = &failingWorker{tables: map[catalog.TableID]*pairBackoff{}}
 		f.workers[worker] = w
 	}
 	pair := w.tables[table]
@@ -70,12 +70,12 @@ func (f *failures) note(now time.Duration, worker string, table uint64, end cata
 }
 
 // mayTry reports whether the worker, which may be nil, may have a job of a table now.
-func (w *failingWorker) mayTry(now time.Duration, table uint64) bool {
+func (w *failingWorker) mayTry(now time.Duration, table catalog.TableID) bool {
 	return w == nil || w.tables[table] == nil || now >= w.tables[table].until
 }
 
 // tries starts the next pause at a grant, so that only one slot of the worker is let through in each.
-func (w *failingWorker) tries(now time.Duration, table uint64) {
+func (w *failingWorker) tries(now time.Duration, table catalog.TableID) {
 	if w != nil && w.tables[table] != nil {
 		w.tables[table].until = now + w.tables[table].pause
 	}

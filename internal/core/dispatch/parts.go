@@ -23,7 +23,7 @@ const maxRoundBytes = 4 << 20
 type partPlanner struct {
 	policy *tampv1.Policy
 	// The position of the cell's oldest run if the merge may drop tombstones, and otherwise 0.
-	oldest        uint64
+	oldest        catalog.Position
 	purge, mayCut bool
 	// The round is only to make fewer files.
 	tidies bool
@@ -66,7 +66,7 @@ func (d *Dispatcher) planNextRound() {
 	// The first limit keeps the step short, and the second keeps its entry small even if keys are long.
 	const filesPerStep, bytesPerStep = 16384, 1 << 20
 	if len(d.idleMerges) > 0 {
-		maps.DeleteFunc(d.tidied, func(id uint64, _ bool) bool { return d.catalog.Merge(id) == nil })
+		maps.DeleteFunc(d.tidied, func(id catalog.JobID, _ bool) bool { return d.catalog.Merge(id) == nil })
 	}
 	for files, bytes := 0, 0; len(d.idleMerges) > 0 && files < filesPerStep && bytes < bytesPerStep; d.idleMerges = d.idleMerges[1:] {
 		m := d.catalog.Merge(d.idleMerges[0])
@@ -90,7 +90,7 @@ func (d *Dispatcher) planNextRound() {
 			files += int(run.Facts().Files)
 		}
 		bytes += round.SizeVT()
-		step := &wire.MergeStep{Table: m.Table.ID(), Merge: m.ID(), Round: round}
+		step := &wire.MergeStep{Table: uint64(m.Table.ID()), Merge: uint64(m.ID()), Round: round}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 	}
 }
@@ -175,7 +175,7 @@ func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.P
 	if jobs <= 2 || len(island.Files) == 1 {
 		return nil
 	}
-	counts, guide := map[uint64]int{}, island.Files[0].Position
+	counts, guide := map[catalog.Position]int{}, island.Files[0].Position
 	for _, f := range island.Files {
 		counts[f.Position]++
 		if counts[f.Position] > counts[guide] {

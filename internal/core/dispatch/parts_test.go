@@ -18,7 +18,7 @@ func TestRoundsOfManyMergesAreDecidedAFewAtATime(t *testing.T) {
 	commit := func(lease *wire.Outcome, window int64, offset, count int) {
 		token, run := lease.GetLease().GetToken(), &tampv1.Run{Window: window}
 		for n := range count {
-			path := fmt.Sprint(catalog.Prefix(lease.GetRoot(), lease.GetTableId(), token), n)
+			path := fmt.Sprint(catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
 			run.Files = append(run.Files, &tampv1.File{Path: path, Bytes: 1 << 30, Rows: 2, MinKey: key(4*n + offset), MaxKey: key(4*n + offset + 3)})
 		}
 		r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})}})
@@ -49,7 +49,7 @@ func TestOneRoundOfCutsStaysSmallWhateverItsKeys(t *testing.T) {
 	key := func(n int) string { return fmt.Sprintf("%0120d", n) }
 	island := catalog.Island{Bytes: (files + wideRuns) << 30}
 	for run := range uint64(wideRuns) {
-		island.Files = append(island.Files, catalog.FileOutline{Position: 2 + run, MinKey: key(0), MaxKey: key(files)})
+		island.Files = append(island.Files, catalog.FileOutline{Position: catalog.Position(2 + run), MinKey: key(0), MaxKey: key(files)})
 	}
 	for n := range files {
 		island.Files = append(island.Files, catalog.FileOutline{Position: 1, MinKey: key(n), MaxKey: key(n)})

@@ -118,7 +118,7 @@ func (p *picker) afterMerging(r *seenRun) (files, packedBytes uint64) {
 }
 
 // look reads the runs around a position. They last until the next look.
-func (p *picker) look(position uint64, margin int) []seenRun {
+func (p *picker) look(position catalog.Position, margin int) []seenRun {
 	p.runs = p.table.Around(catalog.Place{Cell: p.cell.Cell, Position: position}.Span(), margin, p.runs)
 	p.view = p.view[:0]
 	for i := range p.runs {
@@ -283,7 +283,7 @@ func within(runs []seenRun, from, size uint64) []seenRun {
 }
 
 // withoutCutEnds leaves out a block's first or last stretch if it may go on beyond the view.
-func (*picker) withoutCutEnds(block, view []seenRun, position uint64, margin int, from, size uint64) []seenRun {
+func (*picker) withoutCutEnds(block, view []seenRun, position catalog.Position, margin int, from, size uint64) []seenRun {
 	if len(block) == 0 {
 		return nil
 	}

@@ -117,9 +117,9 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	if c.job != nil {
 		delete(d.retries.due, c.job.ID)
 		t.removeWaiting(c.job)
-		return &wire.Grant{Table: t.ID(), Job: c.job.ID}
+		return &wire.Grant{Table: uint64(t.ID()), Job: uint64(c.job.ID)}
 	}
-	positions := make([]uint64, len(c.inputs))
+	positions := make([]catalog.Position, len(c.inputs))
 	for i := range c.inputs {
 		positions[i] = c.inputs[i].Position
 		t.tentative.Set(positions[i], true)
@@ -130,12 +130,12 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	t.served(c.cell)
 	round := firstRound(t.Table, c, by.cuts)
 	if round != nil && len(round.GetParts()) == 0 {
-		step := &wire.MergeStep{Table: t.ID(), Partition: c.cell.Partition, Window: c.cell.Window, Positions: positions, Round: round}
+		step := &wire.MergeStep{Table: uint64(t.ID()), Partition: c.cell.Partition, Window: c.cell.Window, Positions: wire.Convert[uint64](positions), Round: round}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 		return nil
 	}
 	d.waited = d.now - c.since
-	return &wire.Grant{Table: t.ID(), Partition: c.cell.Partition, Window: c.cell.Window, Positions: positions, Round: round}
+	return &wire.Grant{Table: uint64(t.ID()), Partition: c.cell.Partition, Window: c.cell.Window, Positions: wire.Convert[uint64](positions), Round: round}
 }
 
 // account charges a grant to its table, and ends the table's turn if it has had enough.

@@ -24,21 +24,21 @@ const (
 
 // retries holds the leader's plans for the jobs that wait.
 type retries struct {
-	due    map[uint64]time.Duration // A timer or a table's retry counts only if this agrees.
+	due    map[catalog.JobID]time.Duration // A timer or a table's retry counts only if this agrees.
 	timers *btree.BTreeG[timer]
 }
 
 type timer struct {
 	due time.Duration
-	job uint64
+	job catalog.JobID
 }
 
 func newRetries() retries {
 	less := func(a, b timer) bool { return a.due < b.due || (a.due == b.due && a.job < b.job) }
-	return retries{due: map[uint64]time.Duration{}, timers: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+	return retries{due: map[catalog.JobID]time.Duration{}, timers: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
 }
 
-func (r *retries) scheduled(job uint64) bool {
+func (r *retries) scheduled(job catalog.JobID) bool {
 	_, ok := r.due[job]
 	return ok
 }
@@ -65,7 +65,7 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 	for i, a := range blames {
 		for _, b := range blames[:i] {
 			if a.GetPath() == b.GetPath() && a.GetWorker() != b.GetWorker() {
-				return &wire.Narrow{Job: j.ID, Quarantine: a.GetPosition(), Path: a.GetPath()}
+				return &wire.Narrow{Job: uint64(j.ID), Quarantine: a.GetPosition(), Path: a.GetPath()}
 			}
 		}
 	}
@@ -74,9 +74,9 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.
 	if j.Indivisible() {
-		return &wire.Narrow{Job: j.ID, Quarantine: j.Positions()[0]}
+		return &wire.Narrow{Job: uint64(j.ID), Quarantine: uint64(j.Positions()[0])}
 	}
-	return &wire.Narrow{Job: j.ID}
+	return &wire.Narrow{Job: uint64(j.ID)}
 }
 
 func backoff(trouble *wire.Trouble) time.Duration {

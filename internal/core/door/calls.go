@@ -94,9 +94,9 @@ func FillAnswer(answer *tampv1.Answer, outcome *wire.Outcome, inputs *catalog.In
 	lease := outcome.GetLease()
 	if lease != nil && lease.GetBlockTokens() == 0 {
 		lease.TableId = outcome.GetTableId()
-		lease.Prefix = catalog.Prefix(outcome.GetRoot(), outcome.GetTableId(), lease.GetToken())
+		lease.Prefix = catalog.Prefix(outcome.GetRoot(), catalog.TableID(outcome.GetTableId()), lease.GetToken())
 		if job := lease.GetJob(); job != nil {
-			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), outcome.GetTableId()))
+			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), catalog.TableID(outcome.GetTableId())))
 		}
 	}
 	answer.Id, answer.Lease, answer.Verdict, answer.Refusal = outcome.GetId(), lease, outcome.GetVerdict(), outcome.GetRefusal()

@@ -73,10 +73,16 @@ func cellAfter(cell Cell, cells *tampv1.Cells) Cell {
 	return Cell{cell.Partition, max(cell.Window+1, minWindow)}
 }
 
+// A Position orders the runs of a table by when they came. It starts at 1, and a merge's run takes that of its oldest input.
+type Position uint64
+
+// A Version counts the changes to a table's listing. All the commands of one entry together add one.
+type Version uint64
+
 // A Place is where a run stands in its table. Within a cell, a higher position is newer.
 type Place struct {
 	Cell
-	Position uint64
+	Position Position
 }
 
 // Less orders places as a listing does.
@@ -100,7 +106,7 @@ func FirstPlaceIn(cells *tampv1.Cells) Place {
 // A Span is the runs of one cell from one position to another, both included.
 type Span struct {
 	Cell
-	First, Last uint64
+	First, Last Position
 }
 
 // SpanOf returns the span from the first to the last of some runs of one cell.
@@ -112,7 +118,7 @@ func SpanOf(runs []Run) Span {
 func (a Place) Span() Span { return Span{a.Cell, a.Position, a.Position} }
 
 // Holds reports whether a position of the span's cell lies in it.
-func (s Span) Holds(position uint64) bool { return s.First <= position && position <= s.Last }
+func (s Span) Holds(position Position) bool { return s.First <= position && position <= s.Last }
 
 // FirstPlace returns where the span starts.
 func (s Span) FirstPlace() Place { return Place{s.Cell, s.First} }

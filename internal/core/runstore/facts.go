@@ -17,7 +17,7 @@ type Facts struct {
 	// A cell numbers its ingested runs from 0, and this run stands for those from First to Last.
 	First, Last uint64
 	// Written is the version of the table at the last change to these rows other than a merge.
-	Written uint64
+	Written Version
 	// When the run's newest rows and its oldest tombstone were ingested, on the age clock.
 	ArrivedMs, TombstoneMs int64
 	Tombstones             Tombstones
@@ -44,7 +44,7 @@ func (run *Run) Facts() (f Facts) {
 	f.Files = r.Uvarint()
 	f.First = r.Uvarint()
 	f.Last = f.First + r.Uvarint()
-	f.Written = r.Uvarint()
+	f.Written = Version(r.Uvarint())
 	f.ArrivedMs = int64(r.Uvarint())
 	f.TombstoneMs = Never
 	if f.Tombstones != NoTombstones {
@@ -64,7 +64,7 @@ func appendFacts(b []byte, f *Facts) []byte {
 	// Eight varints always fit a length of one byte.
 	b = append(b, 0, 0, flags)
 	start := len(b) - 1
-	for _, n := range [...]uint64{f.Rows, f.Files, f.First, f.Last - f.First, f.Written, uint64(f.ArrivedMs)} {
+	for _, n := range [...]uint64{f.Rows, f.Files, f.First, f.Last - f.First, uint64(f.Written), uint64(f.ArrivedMs)} {
 		b = binary.AppendUvarint(b, n)
 	}
 	if f.Tombstones != NoTombstones {

@@ -36,7 +36,7 @@ func cutAt(data string, at *Place, key []byte) string {
 	sawCell := false
 	for rest := data; rest != ""; {
 		r := firstRecord(rest)
-		if inCell := r.skip(key); (inCell && r.Uvarint() >= at.Position) || (!inCell && sawCell) {
+		if inCell := r.skip(key); (inCell && Position(r.Uvarint()) >= at.Position) || (!inCell && sawCell) {
 			return rest
 		} else if inCell {
 			sawCell = true
@@ -179,14 +179,14 @@ func (l *List) Around(s Span, margin int, buf []Run) []Run {
 }
 
 // countBefore returns how many of one cell's runs have a lower position than one, and countThrough how many have no higher.
-func countBefore(runs []Run, position uint64) (n int) {
+func countBefore(runs []Run, position Position) (n int) {
 	for n < len(runs) && runs[n].Position < position {
 		n++
 	}
 	return n
 }
 
-func countThrough(runs []Run, position uint64) (n int) {
+func countThrough(runs []Run, position Position) (n int) {
 	for n < len(runs) && runs[n].Position <= position {
 		n++
 	}

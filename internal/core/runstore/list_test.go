@@ -22,18 +22,18 @@ func TestRunListAgreesWithASlice(t *testing.T) {
 		}
 		for step := range 300 {
 			before, old := slices.Clone(want), list.Frozen()
-			s := Span{Cell: Cell{fmt.Sprint(r.IntN(2)), int64(r.IntN(1+int(seed%8)) - 2)}, First: last + 1}
+			s := Span{Cell: Cell{fmt.Sprint(r.IntN(2)), int64(r.IntN(1+int(seed%8)) - 2)}, First: Position(last + 1)}
 			var packed []byte
 			var added []Place
 			if len(want) == 0 || r.IntN(5) < 3 {
 				for range 1 + r.IntN(12) {
 					last++
-					added = append(added, Place{s.Cell, last})
+					added = append(added, Place{s.Cell, Position(last)})
 				}
-				s.Last = last
+				s.Last = Position(last)
 			} else {
 				s = want[r.IntN(len(want))].Span()
-				if s.Last += uint64(r.IntN(60)); r.IntN(3) > 0 {
+				if s.Last += Position(r.IntN(60)); r.IntN(3) > 0 {
 					added = append(added, s.FirstPlace())
 				}
 			}

@@ -10,7 +10,7 @@ import (
 // A Mark hides the runs of some cells up to a position, until they have been taken out of the list.
 type Mark struct {
 	Cells   *tampv1.Cells
-	Through uint64
+	Through Position
 	// The newest backup that names the runs. Later ones were made without them.
 	LastHold uint64
 	// Where tidying goes on.
@@ -21,7 +21,7 @@ type Mark struct {
 }
 
 // MarkedThrough returns the position up to which a cell's runs are dropped, or 0.
-func (l *List) MarkedThrough(cell Cell) (position uint64) {
+func (l *List) MarkedThrough(cell Cell) (position Position) {
 	for i := range l.Marks {
 		if cell.In(l.Marks[i].Cells) {
 			position = l.Marks[i].Through
@@ -65,7 +65,7 @@ type StretchEnd struct {
 
 // Stretch shows visit the adjacent runs from a place on, marked or not, for as long as they are in some cells and
 // not past a position.
-func (l *List) Stretch(cells *tampv1.Cells, through uint64, from Place, visit func(*Run) bool) StretchEnd {
+func (l *List) Stretch(cells *tampv1.Cells, through Position, from Place, visit func(*Run) bool) StretchEnd {
 	for run := range l.Stored(from) {
 		if !run.In(cells) || run.Position > through {
 			next := cellAfter(run.Cell, cells)

@@ -59,7 +59,7 @@ func appendCell(b []byte, cell Cell) []byte {
 
 // AppendPlace packs what Reader.Place reads.
 func AppendPlace(b []byte, at Place) []byte {
-	return binary.AppendUvarint(appendCell(b, at.Cell), at.Position)
+	return binary.AppendUvarint(appendCell(b, at.Cell), uint64(at.Position))
 }
 
 // AppendOrigin packs what Reader.Origin reads.
@@ -69,7 +69,7 @@ func AppendOrigin(b []byte, o Origin) []byte {
 
 // Place reads a place, whose partition is part of the string.
 func (r *Reader) Place() Place {
-	return Place{Cell{r.Text(), r.Varint()}, r.Uvarint()}
+	return Place{Cell{r.Text(), r.Varint()}, Position(r.Uvarint())}
 }
 
 // Origin reads a token.
@@ -99,7 +99,7 @@ func (run *Run) Cut(s string) string {
 
 // readFromPosition reads what follows a record's cell.
 func (run *Run) readFromPosition(r Reader, pageRest string) {
-	run.Position = r.Uvarint()
+	run.Position = Position(r.Uvarint())
 	run.Bytes = r.Uvarint()
 	run.Record, run.pageRest, run.originAt = r.s, pageRest, r.at
 }

@@ -34,7 +34,7 @@ type Slab struct {
 	index int // In the list's slabs.
 	// The packed runs, and the position of the first.
 	packed strings.Builder
-	first  uint64
+	first  Position
 	// The cell has no live run in the tree.
 	whole      bool
 	newestWins bool
@@ -49,7 +49,7 @@ type Slab struct {
 func (s *Slab) Next() (Cell, uint64) { return s.cell, s.nextNumber }
 
 // Add appends a packed run, and returns what a PairCounter would count for it. It may end the slab.
-func (s *Slab) Add(record []byte, position, bytes uint64, facts *Facts, fanIn int) (pairs int64, overlaidRows uint64) {
+func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts, fanIn int) (pairs int64, overlaidRows uint64) {
 	switch {
 	case s.packed.Len() == 0:
 		s.first = position

@@ -132,12 +132,12 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 func (l *leader) queueOf(cmd *wire.Command) batcher.Queue {
 	if token, ok := cmd.Token(); ok {
 		table, attempt := l.catalog.TableOfToken(token)
-		return batcher.Queue{Table: table, Attempts: attempt}
+		return batcher.Queue{Table: uint64(table), Attempts: attempt}
 	}
 	if t := l.catalog.Table(cmd.TableName()); t != nil {
-		return batcher.Queue{Table: t.ID()}
+		return batcher.Queue{Table: uint64(t.ID())}
 	}
-	return batcher.Queue{Table: cmd.TableID()}
+	return batcher.Queue{Table: uint64(cmd.TableID())}
 }
 
 // backlog returns how many entries the waiting commands would fill.

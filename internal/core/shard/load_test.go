@@ -19,7 +19,7 @@ func beginIngest(table string) *wire.Command {
 func resultOf(lease *wire.Outcome, rows ...uint64) *wire.Command {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	for i, n := range rows {
-		path := catalog.Prefix(lease.GetRoot(), lease.GetTableId(), req.GetToken()) + fmt.Sprint(i)
+		path := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: n, Rows: n}}})
 	}
 	return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}

@@ -225,7 +225,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 		var forced []uint64
 		for run := range table.Runs {
 			if table.Forced(run.Place) {
-				forced = append(forced, run.Position)
+				forced = append(forced, uint64(run.Position))
 			}
 		}
 		out += line("hashes", hashes(c, table)...) + line("info", released(table.Info())) + line("forced", forced) + line("known", slices.Sorted(table.Known))
@@ -254,7 +254,7 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		run = &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files}
 		if strings.HasPrefix(run.Files[0].Path, "old/") {
-			out = append(out, c.JudgeImport(&tampv1.ImportRequest{Table: name, Id: table.ID(), Runs: []*tampv1.Run{run}}).GetPresent())
+			out = append(out, c.JudgeImport(&tampv1.ImportRequest{Table: name, Id: uint64(table.ID()), Runs: []*tampv1.Run{run}}).GetPresent())
 		} else {
 			object, _ := catalog.ParsePath("tamp", run.Files[0].Path)
 			token := &tampv1.Token{Incarnation: object.Incarnation, Shard: c.Shard(), Counter: object.Counter}

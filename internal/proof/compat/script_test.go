@@ -146,7 +146,7 @@ func (s *script) mending(round string) {
 	s.alter(name, `policy {fan_in: 3} format_options: "o" deleting_paused: false`)
 	ingest := func() *tampv1.Lease { return s.do(`begin_ingest {table: %q}`, name).GetLease() }
 	lease := ingest()
-	prefix := catalog.Prefix("tamp", id, lease.Token)
+	prefix := catalog.Prefix("tamp", catalog.TableID(id), lease.Token)
 	s.apply(result(&tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{
 		{Path: prefix + "a.f", Bytes: 1 << 40, Rows: 1 << 33, MinKey: []byte("a"), MaxKey: []byte("b")},
 		{Path: prefix + "c.f", Bytes: 1, Rows: 1, MinKey: []byte("c"), MaxKey: []byte("c")},

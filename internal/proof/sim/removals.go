@@ -90,7 +90,7 @@ func (c *client) mend(spec *tampv1.TableSpec, done func()) {
 				return
 			}
 			h := c.hold(a.GetLease(), done)
-			if name, _ := catalog.ParsePath(root, a.GetLease().GetPrefix()+"0"); name.Table != r.GetTable().GetId() {
+			if name, _ := catalog.ParsePath(root, a.GetLease().GetPrefix()+"0"); name.Table != catalog.TableID(r.GetTable().GetId()) {
 				h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
 				return
 			}

@@ -111,10 +111,10 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 func (w *world) remove(path string) {
 	w.checkNotBackedUp(path)
 	name, _ := catalog.ParsePath(root, path)
-	if since, paused := w.pausedSince[name.Table]; paused && w.store.requestedBy.wokeAt > since {
+	if since, paused := w.pausedSince[uint64(name.Table)]; paused && w.store.requestedBy.wokeAt > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}
-	if w.store.sole[path] && !w.dropped[name.Table] && !w.dropped[w.store.imported[path]] {
+	if w.store.sole[path] && !w.dropped[uint64(name.Table)] && !w.dropped[w.store.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)

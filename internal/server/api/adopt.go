@@ -122,11 +122,11 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 		var images []*catalog.Image
 		seen = 0
 		err := visit(ctx, shard, func(c *catalog.Catalog) {
-			for t := range c.WithUnneeded(after) {
+			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
 					images = append(images, t.Image())
 				}
-				if seen, after = seen+1, t.ID(); seen == tablesPerVisit {
+				if seen, after = seen+1, uint64(t.ID()); seen == tablesPerVisit {
 					break
 				}
 			}

@@ -71,11 +71,11 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 		err := visit(ctx, shard, func(c *catalog.Catalog) {
 			seen, size := 0, 0
 			more = false
-			for t := range c.TablesAfter(after) {
+			for t := range c.TablesAfter(catalog.TableID(after)) {
 				if more = seen == tablesPerVisit || size >= partBytes; more {
 					break
 				}
-				seen, after = seen+1, t.ID()
+				seen, after = seen+1, uint64(t.ID())
 				if !t.Dropped() && strings.HasPrefix(t.Spec().Name, prefix) {
 					part.Tables = append(part.Tables, t.Info())
 					size += t.Spec().SizeVT()

@@ -48,7 +48,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 	for visit, seen := s.readShard, tablesPerVisit; seen == tablesPerVisit; visit = s.node.Inspect {
 		seen = 0
 		err := visit(ctx, shard, func(c *catalog.Catalog) {
-			for t := range c.TablesAfter(after) {
+			for t := range c.TablesAfter(catalog.TableID(after)) {
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {
 					if at, _ := slices.BinarySearchFunc(best, m, compareMatches); at < searchResults {
@@ -56,7 +56,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 						best = slices.Insert(best[:min(len(best), searchResults-1)], at, m)
 					}
 				}
-				if seen, after = seen+1, t.ID(); seen == tablesPerVisit {
+				if seen, after = seen+1, uint64(t.ID()); seen == tablesPerVisit {
 					break
 				}
 			}

@@ -23,13 +23,13 @@ func (s *Service) FindUnknown(ctx context.Context, req *tampv1.FindUnknownReques
 		method: tampv1.Tamp_FindUnknown_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			var judge func() []string
-			if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(req.TableId, req.Paths) }); err != nil {
+			if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(catalog.TableID(req.TableId), req.Paths) }); err != nil {
 				return statusOfFault(err)
 			}
 			resp = &tampv1.FindUnknownResponse{Paths: judge()}
 			return nil
 		},
 		send: func(r *tampv1.FindUnknownResponse) error { resp = r; return nil },
-	}.ofShard(ctx, s, genesis, catalog.ShardOfTableID(req.TableId)%genesis.Shards)
+	}.ofShard(ctx, s, genesis, catalog.ShardOfTableID(catalog.TableID(req.TableId))%genesis.Shards)
 	return resp, err
 }
