@@ -26,6 +26,7 @@ var core = map[string][]string{
 	"internal/core/histogram": {},
 	"internal/core/pace":      {},
 	"internal/core/timing":    {},
+	"internal/core/placement": {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
 	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},

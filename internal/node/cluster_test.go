@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -208,7 +209,7 @@ func (c *testCluster) check(nodes ...*testNode) {
 	c.t.Helper()
 	for _, n := range nodes {
 		c.eventually("the node has a genesis", func() bool { return n.Genesis() != nil })
-		for _, shard := range shardsOf(c.genesis, n.member.Id) {
+		for _, shard := range shardsOf(placement.Initial(c.genesis), n.member.Id) {
 			c.eventually(n.member.Name+" answers a read", func() bool {
 				return n.Read(c.t.Context(), shard, func(state *catalog.Catalog) {
 					for _, name := range c.acknowledged {

@@ -29,9 +29,10 @@ func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
 	defer cancel()
 	fromDoor := make(chan *tampv1.NodeDetail, 1)
 	m.door.mailbox.offer(func(now time.Duration) { fromDoor <- m.door.door.Detail(now) })
-	parts := make([]*tampv1.NodeDetail, len(m.hosted))
+	hosted := m.hosted()
+	parts := make([]*tampv1.NodeDetail, len(hosted))
 	var asking sync.WaitGroup
-	for i, h := range m.hosted {
+	for i, h := range hosted {
 		asking.Go(func() {
 			if h.isLoaded() && h.call(ctx, func(now time.Duration) { parts[i] = h.shard.Detail(now, table) }) == nil {
 				h.detail.Store(parts[i])
@@ -48,7 +49,7 @@ func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
 		w.Door = m.name(m.id)
 	}
 	detail.BatchCommands, detail.StartDelaySeconds = new(histogram.Sizes).Message(), new(histogram.Durations).Message()
-	for i, h := range m.hosted {
+	for i, h := range hosted {
 		// A sum of counters must not fall because one shard was slow to answer.
 		last := h.detail.Load()
 		histogram.Merge(detail.BatchCommands, last.GetBatchCommands())

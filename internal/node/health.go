@@ -28,7 +28,7 @@ func (n *Node) stalled(limit time.Duration) string {
 	if age := m.log.wait(); age > limit {
 		return fmt.Sprintf("a write to its disk has taken %v so far; check the disk", age.Round(time.Second))
 	}
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		if age := h.viewAge(h.view.Load()); age > limit {
 			return fmt.Sprintf("its replica of shard %d has not run for %v; check its CPU and memory", h.id, age.Round(time.Second))
 		}
@@ -48,7 +48,7 @@ func (n *Node) Unfit() string {
 	if why := n.stalled(unfitAfter); why != "" {
 		return why
 	}
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		if h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
 			return fmt.Sprintf("it is recovering shard %d", h.id)
 		}

@@ -17,7 +17,7 @@ const (
 
 // leave makes the node dispensable while it still serves, so that nobody has to find out that it has gone.
 func (m *member) leave(ctx context.Context) {
-	if len(m.genesis.Members) == 1 {
+	if len(m.placement().Current()) == 1 {
 		return
 	}
 	m.handOver()
@@ -31,7 +31,7 @@ func (m *member) leave(ctx context.Context) {
 
 func (m *member) handOver() {
 	var shards sync.WaitGroup
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		shards.Go(h.handOver)
 	}
 	shards.Wait()

@@ -43,7 +43,7 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		return
 	}
 	var shards sync.WaitGroup
-	for _, s := range h.member.hosted {
+	for _, s := range h.member.hosted() {
 		boot := boots[s.id]
 		shards.Go(func() { s.start(boot) })
 	}
@@ -141,7 +141,7 @@ func (h *logHost) write(writes []logstore.Write) error {
 	h.nextSnapshot.Store(h.log.LargestShard())
 	h.member.scheduler.together(func(b batch) {
 		for _, w := range writes {
-			s := h.member.shards[w.Shard]
+			s := h.member.shard(w.Shard)
 			s.noteState(w.State)
 			b.post(s.mailbox, func(now time.Duration) { s.shard.Replica().Written(now) })
 		}

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -113,7 +113,7 @@ var errNoSeed = errors.New("it is still empty, because it could not restore")
 
 func (n *Node) markBirth(identity *wire.Identity, seed Seed) error {
 	var births []logstore.Write
-	for _, id := range shardsOf(identity.Genesis, identity.Id) {
+	for _, id := range shardsOf(placement.Initial(identity.Genesis), identity.Id) {
 		w, err := n.birth(id, seed)
 		if err != nil {
 			return err
@@ -180,14 +180,14 @@ func (n *Node) join() {
 
 func (n *Node) start(identity *wire.Identity) {
 	genesis := identity.Genesis
-	m := &member{genesis: genesis, id: identity.Id, shards: make([]*shardHost, genesis.Shards)}
+	m := &member{genesis: genesis, id: identity.Id}
+	n.openAddressBook(m, identity)
 	n.cfg.Logger.Info("starting as a member", "name", m.name(m.id), "cluster", fmt.Sprintf("%016x", genesis.ClusterId))
 	for name := range n.cfg.PeerAddresses {
-		if !slices.ContainsFunc(genesis.Members, func(m *tampv1.Member) bool { return m.Name == name }) {
+		if !slices.ContainsFunc(m.placement().Members, func(m *tampv1.Member) bool { return m.Name == name }) {
 			n.cfg.Logger.Warn("--peer-address names no member, and is ignored", "name", name)
 		}
 	}
-	n.openAddressBook(m, identity)
 	m.scheduler = &scheduler{clock: n.now}
 	m.transport = transport.New(transport.Config{
 		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost,
@@ -195,10 +195,11 @@ func (n *Node) start(identity *wire.Identity) {
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)
 	m.door.tickedAt.Store(int64(n.now()))
-	for _, id := range shardsOf(genesis, m.id) {
-		m.shards[id] = newShardHost(n, m, id)
-		m.hosted = append(m.hosted, m.shards[id])
+	hosts := make([]*shardHost, genesis.Shards)
+	for _, id := range shardsOf(m.placement(), m.id) {
+		hosts[id] = newShardHost(n, m, id)
 	}
+	m.replicas.Store(newReplicaSet(hosts))
 	n.member.Store(m)
 	n.wg.Go(func() { n.runMachines(m) })
 	n.wg.Go(func() { m.log.runReplicas(identity) })
@@ -207,10 +208,10 @@ func (n *Node) start(identity *wire.Identity) {
 }
 
 // shardsOf returns the shards of which a member holds a replica.
-func shardsOf(genesis *tampv1.Genesis, member uint64) []uint32 {
+func shardsOf(p *tampv1.Placement, member uint64) []uint32 {
 	var ids []uint32
-	for id := range genesis.Shards {
-		if slices.Contains(shard.Members(genesis, id), member) {
+	for id := range uint32(len(p.Shards)) {
+		if p.SeatOf(id, member) != nil {
 			ids = append(ids, id)
 		}
 	}

@@ -101,7 +101,7 @@ type Node struct {
 	savingSnapshot sync.Mutex
 }
 
-// member is the part of a node that exists once it has a genesis. Its fields never change.
+// member is the part of a node that exists once it has a genesis. Only its replicas change.
 type member struct {
 	scheduler *scheduler
 	flusher   *flusher
@@ -114,8 +114,7 @@ type member struct {
 	transport *transport.Transport
 	door      *doorHost
 	log       *logHost
-	shards    []*shardHost // By shard; nil where this member holds no replica.
-	hosted    []*shardHost
+	replicas  atomic.Pointer[replicaSet]
 }
 
 // Open locks the data folder and starts the node. Shards load and recover in the background.
@@ -186,13 +185,8 @@ func (n *Node) ID() uint64 {
 	return 0
 }
 
-// Conn returns a shared connection to another member, or nil if there is no such peer.
-func (n *Node) Conn(id uint64) grpc.ClientConnInterface {
-	if m := n.member.Load(); m != nil {
-		return m.transport.Conn(id)
-	}
-	return nil
-}
+// Conn returns a shared connection to another member. The node must have a genesis.
+func (n *Node) Conn(id uint64) grpc.ClientConnInterface { return n.member.Load().transport.Conn(id) }
 
 // Close hands over what the node leads and sends its clients elsewhere, then stops it. Peers must be able to reach it meanwhile.
 func (n *Node) Close() error { return n.close() }
@@ -248,16 +242,9 @@ func (n *Node) running() (*member, error) {
 
 func (n *Node) now() time.Duration { return time.Since(n.opened) }
 
-func (m *member) shard(id uint32) *shardHost {
-	if uint64(id) < uint64(len(m.shards)) {
-		return m.shards[id]
-	}
-	return nil
-}
-
 func (m *member) name(id uint64) string {
-	if id == 0 || id > uint64(len(m.genesis.Members)) {
+	if id == 0 {
 		return "none"
 	}
-	return m.genesis.Members[id-1].Name
+	return m.placement().Name(id)
 }

@@ -25,7 +25,7 @@ func (n *Node) Override(ctx context.Context) error {
 	}
 	recovering := 0
 	var refusals error
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		err := h.call(ctx, func(now time.Duration) {
 			if h.shard.Replica().Status().State != tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
 				return
@@ -54,7 +54,7 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 	if err != nil {
 		return err
 	}
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		var donor uint64
 		var refusal error
 		if err := h.call(ctx, func(time.Duration) { donor, refusal = h.shard.Replica().OverrideDonor() }); err != nil {

@@ -44,7 +44,7 @@ func (n *Node) peerLost(peer uint64) {
 		return
 	}
 	m.scheduler.together(func(b batch) {
-		for _, h := range m.hosted {
+		for _, h := range m.hosted() {
 			if h.isLoaded() {
 				b.offer(h.mailbox, func(time.Duration) { h.shard.Replica().PeerLost(peer) })
 			}
@@ -103,7 +103,7 @@ func (r receiver) Lend(ctx context.Context, request *wire.CopySnapshotRequest) (
 // Founded relies on a shard starting only after all its members have answered, which they do only after init.
 func (r receiver) Founded(id uint64) bool {
 	m := r.member.Load()
-	shards := shardsOf(m.genesis, id)
+	shards := shardsOf(m.placement(), id)
 	for _, shard := range shards {
 		if h := m.shard(shard); h != nil && h.founded.Load() {
 			return true

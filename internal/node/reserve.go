@@ -116,7 +116,7 @@ func (n *Node) diskGauges(nextSnapshot uint64) []gauge {
 
 // files returns the number of live files in the member's replicas.
 func (m *member) files() (files uint64) {
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		files += h.view.Load().status.Files
 	}
 	return files

@@ -31,14 +31,14 @@ func (n *Node) runMachines(m *member) {
 		}
 		timer.Reset(untilTick())
 		repeated := false
-		for _, h := range m.hosted {
+		for _, h := range m.hosted() {
 			repeated = h.repeater.tick() || repeated
 		}
 		if repeated {
 			m.transport.Flush()
 		}
 		m.scheduler.together(func(b batch) {
-			for _, h := range m.hosted {
+			for _, h := range m.hosted() {
 				if h.isLoaded() {
 					b.tick(h.mailbox)
 				}
@@ -71,14 +71,14 @@ func (f *flusher) advance(now time.Duration) bool {
 	m.transport.Flush()
 	m.log.flush()
 	var waiting, inFlight int
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		waiting, inFlight = waiting+int(h.waiting.Load()), inFlight+int(h.inFlight.Load())
 	}
 	due, wakeAt := f.pacer.Cut(now, waiting, inFlight, m.door.patient.Load())
 	f.alarm.set(f.mailbox, now, wakeAt)
 	if due {
 		m.scheduler.together(func(b batch) {
-			for _, h := range m.hosted {
+			for _, h := range m.hosted() {
 				if commands := h.waiting.Swap(0); commands > 0 {
 					h.inFlight.Add(commands)
 					b.post(h.mailbox, h.allowCut)

@@ -51,7 +51,7 @@ type shardHost struct {
 
 func newShardHost(n *Node, m *member, id uint32) *shardHost {
 	h := &shardHost{
-		node: n, member: m, id: id, members: shard.Members(m.genesis, id), logger: n.cfg.Logger.With("shard", id),
+		node: n, member: m, id: id, members: m.placement().Holders(id), logger: n.cfg.Logger.With("shard", id),
 		snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
 		stopFetch: func() {},
 	}

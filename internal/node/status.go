@@ -78,10 +78,11 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		return status
 	}
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
+	status.Placement = m.placement()
 	status.Sessions, status.WaitingSlots = m.door.sessions.Load(), m.door.waiting.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()
-	for _, h := range m.hosted {
+	for _, h := range m.hosted() {
 		if h.isLoaded() {
 			_ = h.call(ctx, h.publish) // The last view serves if this fails.
 		}

@@ -725,7 +725,9 @@ type Identity struct {
 	// The latest that this member knows of, its own included.
 	Moves []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	// What the folder may hold. A release refuses a folder above its own level.
-	Level         uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
+	// The newest that this member knows of. Unset until the first change.
+	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *Identity) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Identity) GetPlacement() *v1.Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
 }
 
 // Says that a member is no longer at its address in the genesis.
@@ -854,7 +863,7 @@ var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa2\x01\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1dproto/tamp/v1/placement.proto\"\xa2\x01\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -896,12 +905,13 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
-	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\x83\x01\n" +
+	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\xb6\x01\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x14\n" +
-	"\x05level\x18\x04 \x01(\rR\x05level\"P\n" +
+	"\x05level\x18\x04 \x01(\rR\x05level\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"P\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -950,6 +960,7 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),      // 16: tamp.wire.ReplicaMessage
 	(*Snapshot)(nil),            // 17: tamp.wire.Snapshot
 	(*v1.Genesis)(nil),          // 18: tamp.v1.Genesis
+	(*v1.Placement)(nil),        // 19: tamp.v1.Placement
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
 	13, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
@@ -966,19 +977,20 @@ var file_internal_wire_transport_proto_depIdxs = []int32{
 	13, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
 	18, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
 	13, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	4,  // 14: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	7,  // 15: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	10, // 16: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	2,  // 17: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
-	6,  // 18: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	9,  // 19: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	11, // 20: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	3,  // 21: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 14: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
+	4,  // 15: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 16: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	10, // 17: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 18: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 19: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	9,  // 20: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 21: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 22: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,7 +15,7 @@ import (
 // An AddressBook says where the members are now. A member announces its own move when it greets another,
 // and each passes on the moves that it knows, so no quorum is needed to find one. It is safe for concurrent use.
 type AddressBook struct {
-	genesis   *tampv1.Genesis
+	placement atomic.Pointer[tampv1.Placement]
 	self      uint64
 	overrides map[string]string
 	changed   func()
@@ -25,17 +27,21 @@ type AddressBook struct {
 // NewAddressBook starts from a member's stored moves. Overrides, by member name, win over everything.
 // changed is called after each move that is learnt.
 func NewAddressBook(identity *wire.Identity, overrides map[string]string, changed func()) *AddressBook {
-	b := &AddressBook{genesis: identity.Genesis, self: identity.Id, overrides: overrides, changed: changed, moves: map[uint64]*wire.Move{}}
+	b := &AddressBook{self: identity.Id, overrides: overrides, changed: changed, moves: map[uint64]*wire.Move{}}
+	b.placement.Store(placement.Stored(identity))
 	for _, move := range identity.Moves {
 		b.moves[move.Member] = move
 	}
 	return b
 }
 
+// Placement returns the newest placement that the book has been given. It lists the members.
+func (b *AddressBook) Placement() *tampv1.Placement { return b.placement.Load() }
+
 // Address returns where to dial a member.
 func (b *AddressBook) Address(member uint64) string {
-	m := b.genesis.Members[member-1]
-	return cmp.Or(b.overrides[m.Name], b.move(member).GetAddress(), m.Address)
+	m := b.Placement().Member(member)
+	return cmp.Or(b.overrides[m.GetName()], b.move(member).GetAddress(), m.GetAddress())
 }
 
 // Moves returns the latest move of each member that has moved.
@@ -71,7 +77,7 @@ func (b *AddressBook) learn(moves ...*wire.Move) {
 	b.mu.Lock()
 	for _, move := range moves {
 		id := move.GetMember()
-		if id != 0 && id != b.self && id <= uint64(len(b.genesis.Members)) && move.Number > b.moves[id].GetNumber() {
+		if id != 0 && id != b.self && move.Number > b.moves[id].GetNumber() {
 			b.moves[id], learnt = move, true
 		}
 	}

@@ -39,12 +39,12 @@ type admission struct {
 }
 
 // admit refuses a caller that is not the member's own process. It learns the move of one that is.
-func (t *Transport) admit(ctx context.Context, g *wire.Greeting) error {
+func (t *Transport) admit(ctx context.Context, from *peer, g *wire.Greeting) error {
 	if known := t.cfg.Addresses.move(g.From); g.Move.GetNumber() < known.GetNumber() {
 		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced. "+
 			"If that was a mistake, stop the node there, and restart this one with its own address in --advertise", t.name(g.From), known.Address)
 	}
-	a := &t.peers[g.From].admission
+	a := &from.admission
 	if g.Process != 0 && a.admitted.Load() == g.Process {
 		return nil
 	}
@@ -113,13 +113,14 @@ func identify(ctx context.Context, address string, options []grpc.DialOption) (*
 	return wire.NewPeerClient(conn).Identify(ctx, &wire.IdentifyRequest{})
 }
 
-func (t *Transport) name(member uint64) string { return t.cfg.Genesis.Members[member-1].Name }
+func (t *Transport) name(member uint64) string { return t.cfg.Addresses.Placement().Name(member) }
 
 // FindLevel0Peer returns the name and address of a peer that runs a release of level 0, or "" if none is found to.
 func FindLevel0Peer(ctx context.Context, addresses *AddressBook, options []grpc.DialOption) string {
-	found := make([]string, len(addresses.genesis.Members))
+	members := addresses.Placement().Members
+	found := make([]string, len(members))
 	var asking sync.WaitGroup
-	for i, m := range addresses.genesis.Members {
+	for i, m := range members {
 		if m.Id == addresses.self {
 			continue
 		}

@@ -61,7 +61,7 @@ func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
-		return nil, status.Error(codes.Unavailable, "this node is shutting down; try another")
+		return nil, status.Error(codes.Unavailable, "this node is shutting down, or the member that it asked has been removed; try another")
 	}
 	// A failed connection would wait out gRPC's backoff, and keep to its address after a move.
 	if s.conn != nil && (s.conn.GetState() == connectivity.TransientFailure || s.conn.Target() != target(s.peer.address())) {

@@ -24,7 +24,7 @@ const (
 
 // CopySnapshot streams the state that a member lends to consume, over a connection of its own.
 func (t *Transport) CopySnapshot(ctx context.Context, from uint64, request *wire.CopySnapshotRequest, consume func(*wire.Snapshot, io.Reader) error) error {
-	p := t.peers[from]
+	p := t.peer(from)
 	if p == nil {
 		return fmt.Errorf("member %d is not a peer", from)
 	}

@@ -59,7 +59,7 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 	if t == nil {
 		return nil, errNoCluster
 	}
-	genesis := t.cfg.Genesis
+	genesis, from := t.cfg.Genesis, t.peer(g.GetFrom())
 	switch {
 	case g.GetClusterId() != genesis.ClusterId:
 		return nil, status.Errorf(codes.PermissionDenied, "that node belongs to cluster %016x, not %016x; check its address and data folder",
@@ -69,10 +69,10 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 			t.name(t.cfg.ID))
 	case g.Level == 0:
 		return nil, status.Error(codes.FailedPrecondition, "that node has been upgraded, and cannot work with this release; stop this node, and upgrade it too")
-	case t.peers[g.From] == nil:
+	case from == nil:
 		return nil, status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
 	}
-	return t, t.admit(ctx, g)
+	return t, t.admit(ctx, from, g)
 }
 
 // Carry implements wire.PeerServer.
@@ -146,7 +146,7 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 	if t == nil {
 		return nil, errNoCluster
 	}
-	for _, m := range t.cfg.Genesis.Members {
+	for _, m := range t.cfg.Addresses.Placement().Current() {
 		if m.Name != request.Name || m.Id == t.cfg.ID {
 			continue
 		}

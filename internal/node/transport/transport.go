@@ -6,9 +6,11 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -44,7 +46,7 @@ type Transport struct {
 	cfg Config
 	// process tells this process from any other that runs, or ran, as the same member.
 	process uint64
-	peers   map[uint64]*peer
+	peers   atomic.Pointer[map[uint64]*peer]
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -58,31 +60,58 @@ type peer struct {
 	replica, door *link
 	calls         sharedConn
 	admission     admission
+	hangUp        context.CancelFunc
 }
 
 // New starts connecting to every other member.
 func New(cfg Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Transport{cfg: cfg, process: rand.Uint64() | 1, peers: map[uint64]*peer{}, ctx: ctx, cancel: cancel}
-	for _, m := range cfg.Genesis.Members {
-		if m.Id == cfg.ID {
-			continue
-		}
-		p := &peer{
-			greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process, Level: wire.Level},
-			addresses: cfg.Addresses,
-			dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
-		}
-		p.calls.peer = p
-		p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
-		// The two lanes fail together, and one report of it is enough.
-		p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
-		t.wg.Go(func() { p.replica.run(ctx, func(broken bool) { t.lost(m.Id, broken) }) })
-		t.wg.Go(func() { p.door.run(ctx, func(bool) { p.calls.drop() }) })
-		t.peers[m.Id] = p
-	}
+	t := &Transport{cfg: cfg, process: rand.Uint64() | 1, ctx: ctx, cancel: cancel}
+	t.peers.Store(&map[uint64]*peer{})
+	t.SetPlacement(cfg.Addresses.Placement())
 	return t
 }
+
+// SetPlacement connects to the members that a placement adds, and hangs up on those that it removes.
+// Calls to it must not overlap with each other or with Close.
+func (t *Transport) SetPlacement(placement *tampv1.Placement) {
+	peers := maps.Clone(t.allPeers())
+	t.cfg.Addresses.placement.Store(placement)
+	for _, m := range placement.Members {
+		switch p := peers[m.Id]; {
+		case p == nil && m.Id != t.cfg.ID && !m.IsRemoved():
+			peers[m.Id] = t.connect(m)
+		case p != nil && m.IsRemoved():
+			p.hangUp()
+			p.calls.close()
+			delete(peers, m.Id)
+		}
+	}
+	t.peers.Store(&peers)
+}
+
+func (t *Transport) connect(m *tampv1.Member) *peer {
+	cfg := t.cfg
+	ctx, hangUp := context.WithCancel(t.ctx)
+	p := &peer{
+		greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process, Level: wire.Level},
+		addresses: cfg.Addresses,
+		dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
+		hangUp:    hangUp,
+	}
+	p.calls.peer = p
+	p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
+	// The two lanes fail together, and one report of it is enough.
+	p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
+	t.wg.Go(func() { p.replica.run(ctx, func(broken bool) { t.lost(m.Id, broken) }) })
+	t.wg.Go(func() { p.door.run(ctx, func(bool) { p.calls.drop() }) })
+	return p
+}
+
+// allPeers returns the other members as they are now. The map never changes.
+func (t *Transport) allPeers() map[uint64]*peer { return *t.peers.Load() }
+
+func (t *Transport) peer(member uint64) *peer { return t.allPeers()[member] }
 
 func (t *Transport) lost(member uint64, broken bool) {
 	if broken && t.cfg.Lost != nil {
@@ -123,7 +152,7 @@ func ServerOptions() []grpc.ServerOption {
 
 // Send queues a message for another replica of a shard.
 func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
-	if p := t.peers[to]; p != nil {
+	if p := t.peer(to); p != nil {
 		p.replica.enqueue(m.SizeVT(), func(parcel *wire.Parcel) {
 			parcel.ShardMessages = append(parcel.ShardMessages, &wire.ShardMessage{Shard: shard, Message: m})
 		})
@@ -132,21 +161,21 @@ func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 
 // Forward queues a door's commands for a shard on another member.
 func (t *Transport) Forward(to uint64, f *wire.Forward) {
-	if p := t.peers[to]; p != nil {
+	if p := t.peer(to); p != nil {
 		p.door.enqueue(f.SizeVT(), func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
 	}
 }
 
 // Report queues a shard's report for another member's door.
 func (t *Transport) Report(to uint64, r *wire.Report) {
-	if p := t.peers[to]; p != nil {
+	if p := t.peer(to); p != nil {
 		p.door.enqueue(r.SizeVT(), func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
 	}
 }
 
 // Flush sends what is queued, in one frame for each peer and lane unless it is large.
 func (t *Transport) Flush() {
-	for _, p := range t.peers {
+	for _, p := range t.allPeers() {
 		p.replica.flush()
 		p.door.flush()
 	}
@@ -154,26 +183,26 @@ func (t *Transport) Flush() {
 
 // redial cuts short the wait before the next attempt to reach a member that has shown itself alive.
 func (t *Transport) redial(member uint64) {
-	if p := t.peers[member]; p != nil {
+	if p := t.peer(member); p != nil {
 		signal(p.replica.redial)
 		signal(p.door.redial)
 	}
 }
 
-// Conn returns a connection for ordinary calls to another member, or nil if there is no such peer.
-// Its calls fail as soon as that member is found to be unreachable.
+// Conn returns a connection for ordinary calls to another member.
+// Its calls fail as soon as that member is found to be unreachable, and at once if it is no peer.
 func (t *Transport) Conn(member uint64) grpc.ClientConnInterface {
-	if p := t.peers[member]; p != nil {
+	if p := t.peer(member); p != nil {
 		return &p.calls
 	}
-	return nil
+	return &sharedConn{closed: true}
 }
 
 // Close drops every connection and what is queued.
 func (t *Transport) Close() {
 	t.cancel()
 	t.wg.Wait()
-	for _, p := range t.peers {
+	for _, p := range t.allPeers() {
 		p.calls.close()
 	}
 }

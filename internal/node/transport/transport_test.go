@@ -37,7 +37,7 @@ func (f *far) Transport() *Transport { return f.peers }
 func (f *far) Founded(uint64) bool   { return true }
 
 // expect spares member 1's process the call back, since it listens nowhere. Package node tests that.
-func (f *far) expect(process uint64) { f.peers.peers[1].admission.admitted.Store(process) }
+func (f *far) expect(process uint64) { f.peers.peer(1).admission.admitted.Store(process) }
 
 func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	for _, forward := range parcel.Forwards {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -82,7 +83,7 @@ func (w *world) startNodes() {
 		pick(w, w.nodes...).wallSkew = w.between(-48*time.Hour, 48*time.Hour)
 	}
 	for id := range genesis.GetShards() {
-		g := newGroup(id, shard.Members(genesis, id))
+		g := newGroup(id, placement.Initial(genesis).Holders(id))
 		w.groups = append(w.groups, g)
 		for _, member := range g.members {
 			d := newDisk()

@@ -70,10 +70,6 @@ func (s *Service) judgeImport(ctx context.Context, req *tampv1.ImportRequest, ho
 }
 
 func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, home, shard uint32) (resp *tampv1.ImportResponse, err error) {
-	genesis, err := s.genesis()
-	if err != nil {
-		return nil, err
-	}
 	err = read[tampv1.ImportResponse]{
 		method: tampv1.Tamp_Import_FullMethodName, request: req,
 		local: func(uint32) error {
@@ -92,7 +88,7 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 			return statusOfFault(err)
 		},
 		send: func(r *tampv1.ImportResponse) error { resp = r; return nil },
-	}.ofShard(ctx, s, genesis, shard)
+	}.ofShard(ctx, s, shard)
 	return resp, err
 }
 

@@ -11,7 +11,7 @@ import (
 
 // Statuses returns the status of each member, or nil for one that does not answer.
 func (s *Service) Statuses(ctx context.Context) []*tampv1.NodeStatus {
-	members := s.node.Genesis().GetMembers()
+	members := s.node.Placement().Current()
 	statuses := make([]*tampv1.NodeStatus, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
-	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -121,7 +120,7 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	original, copies := make(chan *tampv1.CredentialList, 1), make(chan *tampv1.CredentialList, genesis.Shards)
-	go func() { original <- s.credentialsOf(ctx, genesis, catalog.CredentialShard, req) }()
+	go func() { original <- s.credentialsOf(ctx, catalog.CredentialShard, req) }()
 	askCopies := time.After(shardPatience)
 	var joined *tampv1.CredentialList
 	var enough <-chan time.Time
@@ -133,7 +132,7 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 			}
 		case <-askCopies:
 			for id := uint32(1); id < genesis.Shards; id++ {
-				go func() { copies <- s.credentialsOf(ctx, genesis, id, &tampv1.ListCredentialsRequest{}) }()
+				go func() { copies <- s.credentialsOf(ctx, id, &tampv1.ListCredentialsRequest{}) }()
 			}
 		case list := <-copies:
 			if waiting--; list != nil {
@@ -164,10 +163,10 @@ func join(a, b *tampv1.CredentialList) *tampv1.CredentialList {
 
 // credentialsOf returns one shard's list, or nil. This node can serve no client without a list, so if its
 // own replica is slow it asks the others as well, and takes the first answer.
-func (s *Service) credentialsOf(ctx context.Context, genesis *tampv1.Genesis, id uint32, req *tampv1.ListCredentialsRequest) *tampv1.CredentialList {
+func (s *Service) credentialsOf(ctx context.Context, id uint32, req *tampv1.ListCredentialsRequest) *tampv1.CredentialList {
 	ctx, cancel := context.WithCancel(markRelayed(ctx, id))
 	defer cancel()
-	members := shard.Members(genesis, id)
+	members := s.node.Placement().Hosts(id)
 	answers, waiting := make(chan *tampv1.CredentialList, 1+len(members)), 1
 	go func() { answers <- s.ownCredentials(ctx, id, req) }()
 	select {
@@ -178,10 +177,10 @@ func (s *Service) credentialsOf(ctx context.Context, genesis *tampv1.Genesis, id
 	case <-time.After(ownReplicaPatience):
 	}
 	for _, member := range members {
-		if conn := s.node.Conn(member); conn != nil {
+		if member != s.node.ID() {
 			waiting++
 			go func() {
-				list, _ := tampv1.NewTampClient(conn).ListCredentials(ctx, req) // It is nil after any error.
+				list, _ := tampv1.NewTampClient(s.node.Conn(member)).ListCredentials(ctx, req) // It is nil after any error.
 				answers <- list
 			}()
 		}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,8 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/shard"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -39,16 +38,16 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 	if err != nil {
 		return err
 	}
-	return r.ofShard(ctx, s, genesis, catalog.ShardOf(table, genesis.Shards))
+	return r.ofShard(ctx, s, catalog.ShardOf(table, genesis.Shards))
 }
 
 // ofShard answers here if this node has a replica of the shard, and otherwise through a node that has.
-func (r read[Resp]) ofShard(ctx context.Context, s *Service, genesis *tampv1.Genesis, id uint32) error {
+func (r read[Resp]) ofShard(ctx context.Context, s *Service, id uint32) error {
 	if s.node.Hosts(id) || relayed(ctx) != "" {
 		return r.local(id)
 	}
 	ctx = markRelayed(ctx, id)
-	members := shard.Members(genesis, id)
+	members := slices.DeleteFunc(s.node.Placement().Hosts(id), func(member uint64) bool { return member == s.node.ID() })
 	first := rand.IntN(len(members))
 	var err error
 	for i := range members {
@@ -73,7 +72,7 @@ func (r read[Resp]) ofAllShards(ctx context.Context, s *Service) error {
 		if only != "" && only != strconv.FormatUint(uint64(id), 10) {
 			continue
 		}
-		if err := r.ofShard(ctx, s, genesis, id); err != nil {
+		if err := r.ofShard(ctx, s, id); err != nil {
 			return err
 		}
 	}

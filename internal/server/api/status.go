@@ -51,39 +51,41 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	var gathering sync.WaitGroup
 	defer gathering.Wait()
 	if req.HistoryAfterMs != nil && *req.HistoryAfterMs == 0 {
-		gathering.Go(func() { s.gatherHistory(ctx, genesis) })
+		gathering.Go(func() { s.gatherHistory(ctx) })
 	}
 	prefix := access.CallerOf(ctx).Tables
 	var worst []*tampv1.Table
 	if prefix != "" {
 		gathering.Go(func() { worst = s.worstWithin(ctx, prefix) })
 	}
-	members := s.askMembers(ctx, genesis, &tampv1.StatusRequest{Detail: true, Table: req.Table})
+	placement := s.node.Placement()
+	members := s.askMembers(ctx, placement, &tampv1.StatusRequest{Detail: true, Table: req.Table})
 	for _, member := range members {
 		overview.Confine(member.Status, prefix)
 	}
-	cluster, err := overview.Join(genesis, members, req.Table)
+	cluster, err := overview.Join(genesis, placement, members, req.Table)
 	if err != nil {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, err.Error())
 	}
 	cluster.Id = s.node.ID()
 	gathering.Wait()
 	if req.HistoryAfterMs != nil {
-		cluster.History = s.watch.history.After(genesis, *req.HistoryAfterMs)
+		cluster.History = s.watch.history.After(placement, *req.HistoryAfterMs)
 	}
 	if prefix != "" {
 		cluster.Tables, cluster.WorstTables = prefix, worst
 		if cluster.History != nil {
-			overview.ConfineHistory(cluster.History, genesis)
+			overview.ConfineHistory(cluster.History, placement)
 		}
 	}
 	return cluster, nil
 }
 
-func (s *Service) askMembers(ctx context.Context, genesis *tampv1.Genesis, req *tampv1.StatusRequest) []*tampv1.MemberStatus {
-	members := make([]*tampv1.MemberStatus, len(genesis.Members))
+func (s *Service) askMembers(ctx context.Context, placement *tampv1.Placement, req *tampv1.StatusRequest) []*tampv1.MemberStatus {
+	current := placement.Current()
+	members := make([]*tampv1.MemberStatus, len(current))
 	var asking sync.WaitGroup
-	for i, m := range genesis.Members {
+	for i, m := range current {
 		asking.Go(func() { members[i] = s.askMember(ctx, m, req) })
 	}
 	asking.Wait()
@@ -93,7 +95,7 @@ func (s *Service) askMembers(ctx context.Context, genesis *tampv1.Genesis, req *
 func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.StatusRequest) *tampv1.MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, memberPatience)
 	defer cancel()
-	member := &tampv1.MemberStatus{Name: m.Name, Address: s.node.Address(m.Id)}
+	member := &tampv1.MemberStatus{Id: m.Id, Name: m.Name, Address: s.node.Address(m.Id)}
 	var err error
 	if m.Id == s.node.ID() {
 		member.Status, err = s.Status(ctx, req)

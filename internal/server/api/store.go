@@ -211,6 +211,6 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint6
 			}
 			return nil
 		},
-	}.ofShard(ctx, s, s.node.Genesis(), shard)
+	}.ofShard(ctx, s, shard)
 	return sizes, err
 }

@@ -30,6 +30,6 @@ func (s *Service) FindUnknown(ctx context.Context, req *tampv1.FindUnknownReques
 			return nil
 		},
 		send: func(r *tampv1.FindUnknownResponse) error { resp = r; return nil },
-	}.ofShard(ctx, s, genesis, catalog.ShardOfTableID(catalog.TableID(req.TableId))%genesis.Shards)
+	}.ofShard(ctx, s, catalog.ShardOfTableID(catalog.TableID(req.TableId))%genesis.Shards)
 	return resp, err
 }

@@ -43,18 +43,17 @@ func (s *Service) Watch(ctx context.Context) {
 		return
 	}
 	var watching sync.WaitGroup
-	watching.Go(func() { s.takeReadings(ctx, s.node.Genesis()) })
+	watching.Go(func() { s.takeReadings(ctx) })
 	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() != "" {
 		watching.Go(func() { s.probeStore(ctx) })
 	}
 	watching.Wait()
 }
 
-func (s *Service) takeReadings(ctx context.Context, genesis *tampv1.Genesis) {
-	period := overview.Period(genesis)
+func (s *Service) takeReadings(ctx context.Context) {
 	for gathered := false; ctx.Err() == nil; {
 		// The members read at the same moments, so that one's reading can stand in for another's.
-		now := time.Now()
+		now, period := time.Now(), overview.Period(s.node.Placement())
 		due := now.Truncate(period).Add(period)
 		select {
 		case <-time.After(due.Sub(now)):
@@ -67,7 +66,7 @@ func (s *Service) takeReadings(ctx context.Context, genesis *tampv1.Genesis) {
 		}
 		// Gathering now, and not only when someone asks, lets the past outlast a restart of each member in turn.
 		if !gathered && cluster.Ready {
-			s.gatherHistory(ctx, genesis)
+			s.gatherHistory(ctx)
 			gathered = true
 		}
 		s.watch.history.Add(due, cluster)
@@ -75,9 +74,9 @@ func (s *Service) takeReadings(ctx context.Context, genesis *tampv1.Genesis) {
 }
 
 // gatherHistory fills the gaps in this node's history from those of the other members.
-func (s *Service) gatherHistory(ctx context.Context, genesis *tampv1.Genesis) {
-	for _, member := range s.askMembers(ctx, genesis, &tampv1.StatusRequest{History: true}) {
-		if member.Status.GetGenesis().GetClusterId() == genesis.ClusterId {
+func (s *Service) gatherHistory(ctx context.Context) {
+	for _, member := range s.askMembers(ctx, s.node.Placement(), &tampv1.StatusRequest{History: true}) {
+		if member.Status.GetGenesis().GetClusterId() == s.node.Genesis().ClusterId {
 			s.watch.history.Merge(member.Status.GetHistory())
 		}
 	}

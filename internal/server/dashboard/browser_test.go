@@ -68,7 +68,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	check(t, err)
 	// The page is served by the one member that has no replica of the table.
 	table, format, outsider := markup("table"), markup("format"), uint64(1+2+3+4)
-	replicas := shard.Members(status.Genesis, catalog.ShardOf(table, 3))
+	replicas := status.Placement.Holders(catalog.ShardOf(table, 3))
 	for _, id := range replicas {
 		outsider -= id
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/shard"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -33,13 +32,13 @@ const (
 
 // unsound says why a member cannot be counted on for a shard, or returns "".
 func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
-	m, own := c.Members[member-1], c.replica(member, leader.Shard)
+	own := c.replica(member, leader.Shard)
 	switch {
 	case own == nil:
 		return "is down"
 	case own.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING:
 		return isRecovering
-	case m.Status.Unfit != "":
+	case statusOf(c.ClusterStatus, member).Unfit != "":
 		return "is not ready"
 	case member != leader.Leader && (own.Leader != leader.Leader || !slices.Contains(leader.KeepingUp, member)):
 		return isBehind
@@ -47,12 +46,23 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 	return ""
 }
 
+// holders returns the member in each of a shard's seats. A move may be over before the placement says so.
+func (c *cluster) holders(shard uint32) []uint64 {
+	holders := c.Placement.Holders(shard)
+	for i, seat := range c.Placement.Shards[shard].Seats {
+		if c.replica(seat.Holder, shard) != nil {
+			holders[i] = seat.Holder
+		}
+	}
+	return holders
+}
+
 // stopRisk allows a stop only if each of the member's shards keeps a majority that is sound now.
 func (c *cluster) stopRisk(member uint64) string {
 	var reasons []string
 	affected := map[string][]uint32{}
 	for id := range c.Genesis.Shards {
-		if group := shard.Members(c.Genesis, id); slices.Contains(group, member) {
+		if group := c.holders(id); slices.Contains(group, member) {
 			if why := c.shardRisk(member, group, find(c.Shards, id)); why != "" {
 				if affected[why] == nil {
 					reasons = append(reasons, why)
@@ -78,7 +88,7 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 	recovering := false
 	for _, other := range group {
 		if why := c.unsound(other, leader); why != "" && other != member {
-			unsound = append(unsound, c.Members[other-1].Name+" "+why)
+			unsound = append(unsound, c.Placement.Name(other)+" "+why)
 			recovering = recovering || why == isRecovering
 		}
 	}
@@ -94,23 +104,23 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 func (c *cluster) warn() {
 	warn := func(format string, args ...any) { c.Warnings = append(c.Warnings, fmt.Sprintf(format, args...)) }
 	var leaderless []uint32
-	behind := make([][]uint32, len(c.Members))
+	behind := map[uint64][]uint32{}
 	for id := range c.Genesis.Shards {
 		s := find(c.Shards, id)
 		if !leads(s) {
 			leaderless = append(leaderless, id)
 			continue
 		}
-		for _, member := range shard.Members(c.Genesis, id) {
+		for _, member := range c.holders(id) {
 			if c.unsound(member, s) == isBehind {
-				behind[member-1] = append(behind[member-1], id)
+				behind[member] = append(behind[member], id)
 			}
 		}
 	}
 	if len(leaderless) > 0 {
 		warn("There is no leader for %s. A majority of a shard's members must be up, connected and recovered.", shards(leaderless))
 	}
-	for i, m := range c.Members {
+	for _, m := range c.Members {
 		switch recovery := Recovery(m.Status); {
 		case m.Status == nil:
 			warn("%s is down: %s", m.Name, m.Error)
@@ -118,8 +128,8 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, recovery)
 		case m.Status.Unfit != "" && len(leaderless) == 0:
 			warn("%s is not ready: %s.", m.Name, m.Status.Unfit)
-		case len(behind[i]) > 0:
-			warn("%s is behind in %s.", m.Name, shards(behind[i]))
+		case len(behind[m.Id]) > 0:
+			warn("%s is behind in %s.", m.Name, shards(behind[m.Id]))
 		}
 		for _, warning := range m.Status.GetWarnings() {
 			warn("%s %s.", m.Name, warning)
@@ -131,7 +141,7 @@ func (c *cluster) warn() {
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
-				s.Shard, c.Members[member-1].Name)
+				s.Shard, c.Placement.Name(member))
 		}
 		if s.BackupFailure != "" {
 			warn("The latest backup failed: %s.", s.BackupFailure)
@@ -182,7 +192,7 @@ func Recovery(node *tampv1.NodeStatus) string {
 		return ""
 	}
 	var missing []string
-	for _, member := range node.Genesis.Members {
+	for _, member := range node.Placement.GetMembers() {
 		if slices.ContainsFunc(node.Shards, func(s *tampv1.ShardStatus) bool { return slices.Contains(s.WaitingFor, member.Id) }) {
 			missing = append(missing, member.Name)
 		}
@@ -202,7 +212,7 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 	id := catalog.ShardOf(table, c.Genesis.Shards)
 	var d *tampv1.Diagnosis
 	if leader := find(c.Shards, id); leads(leader) {
-		d = c.Members[leader.Leader-1].Status.GetDetail().GetDiagnosis()
+		d = statusOf(c.ClusterStatus, leader.Leader).GetDetail().GetDiagnosis()
 	}
 	if d == nil {
 		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{

@@ -33,9 +33,9 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 }
 
 // ConfineHistory keeps only the events that are about members.
-func ConfineHistory(history *tampv1.History, genesis *tampv1.Genesis) {
+func ConfineHistory(history *tampv1.History, placement *tampv1.Placement) {
 	history.Events = slices.DeleteFunc(history.Events, func(e *tampv1.Event) bool {
-		aboutMember := slices.ContainsFunc(genesis.Members, func(m *tampv1.Member) bool { return strings.HasPrefix(e.Text, m.Name+" is ") })
+		aboutMember := slices.ContainsFunc(placement.Members, func(m *tampv1.Member) bool { return strings.HasPrefix(e.Text, m.Name+" is ") })
 		return e.Kind != tampv1.EventKind_EVENT_KIND_CHANGE && !aboutMember
 	})
 }

@@ -11,8 +11,8 @@ import (
 
 // A teller turns a series of readings into events.
 type teller struct {
-	genesis  *tampv1.Genesis
-	warnings []string
+	placement *tampv1.Placement
+	warnings  []string
 	// By member and by shard, the last that was known. A member that is down or a shard with no leader changes neither.
 	started, leaders []uint64
 }
@@ -32,25 +32,18 @@ func (t *teller) tell(reading *tampv1.Reading) (events []*tampv1.Event) {
 		t.warnings = now.Warnings
 	}
 	for _, member := range changed(&t.started, now.StartedUnixMs) {
-		add(tampv1.EventKind_EVENT_KIND_CHANGE, t.name(uint64(member)+1)+" restarted.")
+		add(tampv1.EventKind_EVENT_KIND_CHANGE, t.placement.Name(uint64(member)+1)+" restarted.")
 	}
 	taken := map[uint64][]uint32{}
 	for _, shard := range changed(&t.leaders, now.Leaders) {
 		taken[now.Leaders[shard]] = append(taken[now.Leaders[shard]], shard)
 	}
-	for _, member := range t.genesis.Members {
+	for _, member := range t.placement.Members {
 		if ids := taken[member.Id]; len(ids) > 0 {
 			add(tampv1.EventKind_EVENT_KIND_CHANGE, fmt.Sprintf("%s took the lead of %s.", member.Name, shards(ids)))
 		}
 	}
 	return events
-}
-
-func (t *teller) name(id uint64) string {
-	if id > uint64(len(t.genesis.Members)) {
-		return fmt.Sprint("Member ", id)
-	}
-	return t.genesis.Members[id-1].Name
 }
 
 // changed updates known with the values that are not 0, and returns the places where it had another.

@@ -20,8 +20,8 @@ const (
 )
 
 // Period returns the time between readings. Each member asks every other, so larger clusters read less often.
-func Period(genesis *tampv1.Genesis) time.Duration {
-	if len(genesis.GetMembers()) > 7 {
+func Period(placement *tampv1.Placement) time.Duration {
+	if len(placement.Current()) > 7 {
 		return 10 * time.Second
 	}
 	return 2 * time.Second
@@ -102,12 +102,12 @@ func (h *History) Own() *tampv1.History {
 }
 
 // After returns the readings of the last hour, and the events, that are later than a time.
-func (h *History) After(genesis *tampv1.Genesis, unixMs uint64) *tampv1.History {
+func (h *History) After(placement *tampv1.Placement, unixMs uint64) *tampv1.History {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	history := &tampv1.History{PeriodMs: uint64(Period(genesis).Milliseconds())}
+	history := &tampv1.History{PeriodMs: uint64(Period(placement).Milliseconds())}
 	hourAgo := uint64(h.previousAt.Add(-readingsKept).UnixMilli())
-	teller := teller{genesis: genesis}
+	teller := teller{placement: placement}
 	for _, reading := range h.readings {
 		events := teller.tell(reading)
 		if reading.UnixMs <= unixMs {

@@ -9,16 +9,16 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-var threeMembers = &tampv1.Genesis{Shards: 1, Members: []*tampv1.Member{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2"}, {Id: 3, Name: "n3"}}}
+var threeMembers = &tampv1.Placement{Members: []*tampv1.Member{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2"}, {Id: 3, Name: "n3"}}}
 
 // seen makes an overview. A start of 0 is a member that is down, and a leader of 0 is none.
 func seen(leader uint64, starts [3]uint64, warnings ...string) *tampv1.ClusterStatus {
-	cluster := &tampv1.ClusterStatus{Genesis: threeMembers, Warnings: warnings, Totals: &tampv1.ShardStatus{}}
+	cluster := &tampv1.ClusterStatus{Genesis: &tampv1.Genesis{Shards: 1}, Placement: threeMembers, Warnings: warnings, Totals: &tampv1.ShardStatus{}}
 	if leader != 0 {
 		cluster.Shards = []*tampv1.ShardStatus{{State: tampv1.ReplicaState_REPLICA_STATE_LEADER, Leader: leader}}
 	}
 	for _, start := range starts {
-		member := &tampv1.MemberStatus{}
+		member := &tampv1.MemberStatus{Id: uint64(len(cluster.Members) + 1)}
 		if start != 0 {
 			member.Status = &tampv1.NodeStatus{StartedUnixMs: start}
 		}
@@ -77,7 +77,7 @@ func TestAReadingAddsUpWhatMembersCountedSinceTheLast(t *testing.T) {
 	overview := func(members ...[]uint64) *tampv1.ClusterStatus {
 		cluster := &tampv1.ClusterStatus{Genesis: &tampv1.Genesis{Shards: 2}, Shards: []*tampv1.ShardStatus{{}}, Totals: &tampv1.ShardStatus{BacklogRuns: 5}}
 		for _, m := range members {
-			member := &tampv1.MemberStatus{}
+			member := &tampv1.MemberStatus{Id: uint64(len(cluster.Members) + 1)}
 			if m != nil {
 				commits := &tampv1.Histogram{Bounds: []float64{1, 2, 4}, Counts: m[1:]}
 				member.Status = &tampv1.NodeStatus{StartedUnixMs: m[0], Detail: &tampv1.NodeDetail{CommitSeconds: commits}}

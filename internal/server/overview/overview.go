@@ -23,17 +23,17 @@ type cluster struct {
 	workers []*tampv1.Worker
 }
 
-// Join takes each member's answer, with detail, in the genesis's order. It takes them over.
+// Join takes each member's answer, with detail, by id. It takes them over.
 // It fails only if a table is named that does not exist.
-func Join(genesis *tampv1.Genesis, members []*tampv1.MemberStatus, table string) (*tampv1.ClusterStatus, error) {
-	c := &cluster{ClusterStatus: &tampv1.ClusterStatus{Genesis: genesis, Members: members}}
+func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv1.MemberStatus, table string) (*tampv1.ClusterStatus, error) {
+	c := &cluster{ClusterStatus: &tampv1.ClusterStatus{Genesis: genesis, Placement: placement, Members: members}}
 	c.vetMembers()
 	c.joinShards()
 	c.joinWorkers()
-	for i, m := range members {
+	for _, m := range members {
 		c.Ready = c.Ready || m.Status.GetReady()
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)
-		m.StopRisk = c.stopRisk(uint64(i + 1))
+		m.StopRisk = c.stopRisk(m.Id)
 	}
 	c.rankTables()
 	c.warn()
@@ -44,7 +44,7 @@ func Join(genesis *tampv1.Genesis, members []*tampv1.MemberStatus, table string)
 	}
 	for _, m := range members {
 		if m.Status != nil {
-			m.Status.Genesis = nil
+			m.Status.Genesis, m.Status.Placement = nil, nil
 		}
 		if d := m.Status.GetDetail(); d != nil {
 			d.Workers, d.WorstTables, d.Diagnosis = nil, nil, nil
@@ -64,7 +64,7 @@ func (c *cluster) vetMembers() {
 				others = append(others, other.Address)
 			}
 			m.Error = fmt.Sprintf("its data folder is empty; restart it with --name %s --join %s", m.Name, strings.Join(others, ","))
-		case s.Genesis.ClusterId != c.Genesis.ClusterId || s.Id != uint64(i+1):
+		case s.Genesis.ClusterId != c.Genesis.ClusterId || s.Id != m.Id:
 			m.Error = "another node has its address"
 		}
 		if m.Error != "" {
@@ -73,9 +73,17 @@ func (c *cluster) vetMembers() {
 	}
 }
 
+// statusOf returns a member's answer, or nil if it gave none or is not in the placement.
+func statusOf(c *tampv1.ClusterStatus, member uint64) *tampv1.NodeStatus {
+	if i := slices.IndexFunc(c.Members, func(m *tampv1.MemberStatus) bool { return m.Id == member }); i >= 0 {
+		return c.Members[i].Status
+	}
+	return nil
+}
+
 // replica returns a member's own view of a shard, or nil.
 func (c *cluster) replica(member uint64, shard uint32) *tampv1.ShardStatus {
-	return find(c.Members[member-1].Status.GetShards(), shard)
+	return find(statusOf(c.ClusterStatus, member).GetShards(), shard)
 }
 
 func find(shards []*tampv1.ShardStatus, shard uint32) *tampv1.ShardStatus {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -19,10 +19,10 @@ func healthy(nodes int, shards, replicas uint32) (*tampv1.Genesis, members) {
 	for i := range nodes {
 		id, name := uint64(i+1), fmt.Sprint("n", i+1)
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: id, Name: name})
-		all = append(all, &tampv1.MemberStatus{Name: name, Status: &tampv1.NodeStatus{Genesis: genesis, Id: id, Ready: true}})
+		all = append(all, &tampv1.MemberStatus{Id: id, Name: name, Status: &tampv1.NodeStatus{Genesis: genesis, Id: id, Ready: true}})
 	}
 	for id := range shards {
-		group := shard.Members(genesis, id)
+		group := placement.Initial(genesis).Holders(id)
 		for i, member := range group {
 			s := &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_FOLLOWER, Leader: group[0], Term: 1, BacklogRuns: 10}
 			if i == 0 {
@@ -62,7 +62,7 @@ func TestAStopIsAllowedOnlyIfEveryShardKeepsASoundMajority(t *testing.T) {
 	} {
 		genesis, all := healthy(c.nodes, c.shards, c.replicas)
 		c.fault(all)
-		status, _ := Join(genesis, all, "")
+		status, _ := Join(genesis, placement.Initial(genesis), all, "")
 		var mayStop []string
 		for _, m := range status.Members {
 			if m.StopRisk == "" {
@@ -82,7 +82,7 @@ func TestEachShardAndWorkerCountsOnce(t *testing.T) {
 	genesis, all := healthy(5, 9, 3)
 	all[0].Status.Detail = &tampv1.NodeDetail{Workers: []*tampv1.Worker{{Name: "moved", Slots: 4, SilentMs: 900, Door: "n1"}}}
 	all[1].Status.Detail = &tampv1.NodeDetail{Workers: []*tampv1.Worker{{Name: "moved", Slots: 4, Door: "n2"}}}
-	status, _ := Join(genesis, all, "")
+	status, _ := Join(genesis, placement.Initial(genesis), all, "")
 	if status.Totals.BacklogRuns != 90 || status.Slots != 4 || status.WorkerCount != 1 || status.Workers[0].Door != "n2" {
 		t.Fatalf("got %v and %v", status.Totals, status.Workers)
 	}
@@ -91,7 +91,7 @@ func TestEachShardAndWorkerCountsOnce(t *testing.T) {
 func TestATableWithoutALeaderIsNotSaidToBeMissing(t *testing.T) {
 	genesis, all := healthy(3, 1, 3)
 	all.down(1)
-	status, err := Join(genesis, all, "t")
+	status, err := Join(genesis, placement.Initial(genesis), all, "t")
 	if err != nil || status.Diagnosis.Findings[0].Kind != tampv1.FindingKind_FINDING_KIND_NO_LEADER {
 		t.Fatalf("got %v, %v", status.GetDiagnosis(), err)
 	}

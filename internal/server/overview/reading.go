@@ -46,8 +46,8 @@ func standingOf(cluster *tampv1.ClusterStatus) *tampv1.Standing {
 		}
 		s.Warnings = append(s.Warnings, warning)
 	}
-	for _, member := range cluster.Members {
-		s.StartedUnixMs = append(s.StartedUnixMs, member.Status.GetStartedUnixMs())
+	for _, member := range cluster.Placement.GetMembers() {
+		s.StartedUnixMs = append(s.StartedUnixMs, statusOf(cluster, member.Id).GetStartedUnixMs())
 	}
 	for _, shard := range cluster.Shards {
 		if leads(shard) {
@@ -62,9 +62,9 @@ func standingOf(cluster *tampv1.ClusterStatus) *tampv1.Standing {
 func spreadOf(before, now *tampv1.ClusterStatus, of func(*tampv1.NodeDetail) *tampv1.Histogram) *tampv1.Spread {
 	var bounds, counts []float64
 	var count, sum float64
-	for i, member := range before.GetMembers() {
-		old, latest := of(member.Status.GetDetail()), of(now.Members[i].Status.GetDetail())
-		if old == nil || len(latest.GetCounts()) != len(old.Counts) || member.Status.StartedUnixMs != now.Members[i].Status.GetStartedUnixMs() {
+	for _, member := range before.GetMembers() {
+		old, latest := of(member.Status.GetDetail()), of(statusOf(now, member.Id).GetDetail())
+		if old == nil || len(latest.GetCounts()) != len(old.Counts) || member.Status.StartedUnixMs != statusOf(now, member.Id).GetStartedUnixMs() {
 			continue
 		}
 		if counts == nil {

@@ -429,75 +429,15 @@ func (x *BuildList) GetBuilds() []string {
 	return nil
 }
 
-type Member struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 1, in the order given at init.
-	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Member) Reset() {
-	*x = Member{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Member) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Member) ProtoMessage() {}
-
-func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Member.ProtoReflect.Descriptor instead.
-func (*Member) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Member) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Member) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Member) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
 // What init fixes. Every member stores the same one.
 type Genesis struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The first incarnation.
-	Incarnation uint32    `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Members     []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	Shards      uint32    `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	Incarnation uint32 `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The first members. The placement has those of today.
+	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Shards  uint32    `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Replicas of each shard: 1, 3 or 5.
 	Replicas uint32    `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -515,7 +455,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +467,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +480,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -698,7 +638,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +650,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +663,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1129,7 +1069,7 @@ type ReadyWork struct {
 
 func (x *ReadyWork) Reset() {
 	*x = ReadyWork{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1081,7 @@ func (x *ReadyWork) String() string {
 func (*ReadyWork) ProtoMessage() {}
 
 func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1094,7 @@ func (x *ReadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
 func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadyWork) GetFormat() string {
@@ -1189,7 +1129,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1141,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1154,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetNumber() uint64 {
@@ -1269,13 +1209,15 @@ type NodeStatus struct {
 	Resources []*Resource `protobuf:"bytes,91,rep,name=resources,proto3" json:"resources,omitempty"`
 	// When the first of this node's certificates expires, in Unix seconds. 0 if it is not secured.
 	CertificateExpiryUnix int64 `protobuf:"varint,92,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The newest that this node knows. Unset before init.
+	Placement     *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1229,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1242,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1450,6 +1392,13 @@ func (x *NodeStatus) GetCertificateExpiryUnix() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 // Something of which a node keeps a reserve.
 type Resource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1464,7 +1413,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1425,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1438,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resource) GetName() string {
@@ -1535,7 +1484,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1496,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1509,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1618,7 +1567,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1579,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1592,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1691,7 +1640,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1652,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1665,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetName() string {
@@ -1802,7 +1751,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1763,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1776,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1855,7 +1804,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1816,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1829,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -1904,8 +1853,10 @@ type ClusterStatus struct {
 	// The member that gathered it.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// True if some member is ready to serve.
-	Ready   bool            `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Members []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Those that have not been removed, by id.
+	Members   []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Placement *Placement      `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Each as its leader has it, or else its most advanced replica. A shard with no replica up is left out.
 	Shards []*ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The sum of their counts and rates.
@@ -1932,7 +1883,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +1895,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +1908,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -1984,6 +1935,13 @@ func (x *ClusterStatus) GetReady() bool {
 func (x *ClusterStatus) GetMembers() []*MemberStatus {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -2067,12 +2025,13 @@ func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
 
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,140,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Where it is now.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Why there is no status.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// Without its genesis. Of its detail, only the histograms are kept.
+	// Without its genesis and placement. Of its detail, only the histograms are kept.
 	Status *NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// Why it must not be stopped now. Empty if it may be.
 	StopRisk      string `protobuf:"bytes,5,opt,name=stop_risk,json=stopRisk,proto3" json:"stop_risk,omitempty"`
@@ -2082,7 +2041,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2053,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2066,14 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MemberStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *MemberStatus) GetName() string {
@@ -2149,7 +2115,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/history.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2173,11 +2139,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
 	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\"#\n" +
 	"\tBuildList\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\tR\x06builds\"F\n" +
-	"\x06Member\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xdc\x02\n" +
+	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xdc\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -2261,7 +2223,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf2\x05\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa5\x06\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2287,7 +2249,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x10 \x01(\bR\aserving\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\tresources\x18[ \x03(\v2\x11.tamp.v1.ResourceR\tresources\x126\n" +
-	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\"^\n" +
+	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"^\n" +
 	"\bResource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2323,12 +2286,13 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xb6\x04\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xe9\x04\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12/\n" +
-	"\amembers\x18\x04 \x03(\v2\x15.tamp.v1.MemberStatusR\amembers\x12,\n" +
+	"\amembers\x18\x04 \x03(\v2\x15.tamp.v1.MemberStatusR\amembers\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.tamp.v1.ShardStatusR\x06shards\x12,\n" +
 	"\x06totals\x18\x06 \x01(\v2\x14.tamp.v1.ShardStatusR\x06totals\x12)\n" +
 	"\aworkers\x18\a \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x12!\n" +
@@ -2341,8 +2305,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
 	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x16\n" +
 	"\x06tables\x18y \x01(\tR\x06tables\x120\n" +
-	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\x9c\x01\n" +
-	"\fMemberStatus\x12\x12\n" +
+	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\xad\x01\n" +
+	"\fMemberStatus\x12\x0f\n" +
+	"\x02id\x18\x8c\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12+\n" +
@@ -2383,67 +2348,70 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),      // 1: tamp.v1.FindingKind
 	(*Store)(nil),         // 2: tamp.v1.Store
 	(*Settings)(nil),      // 3: tamp.v1.Settings
 	(*BuildList)(nil),     // 4: tamp.v1.BuildList
-	(*Member)(nil),        // 5: tamp.v1.Member
-	(*Genesis)(nil),       // 6: tamp.v1.Genesis
-	(*ShardStatus)(nil),   // 7: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),     // 8: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),    // 9: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),    // 10: tamp.v1.NodeStatus
-	(*Resource)(nil),      // 11: tamp.v1.Resource
-	(*NodeDetail)(nil),    // 12: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 13: tamp.v1.Histogram
-	(*Worker)(nil),        // 14: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 15: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 16: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 17: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 18: tamp.v1.MemberStatus
+	(*Genesis)(nil),       // 5: tamp.v1.Genesis
+	(*ShardStatus)(nil),   // 6: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),     // 7: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),    // 8: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),    // 9: tamp.v1.NodeStatus
+	(*Resource)(nil),      // 10: tamp.v1.Resource
+	(*NodeDetail)(nil),    // 11: tamp.v1.NodeDetail
+	(*Histogram)(nil),     // 12: tamp.v1.Histogram
+	(*Worker)(nil),        // 13: tamp.v1.Worker
+	(*Diagnosis)(nil),     // 14: tamp.v1.Diagnosis
+	(*Finding)(nil),       // 15: tamp.v1.Finding
+	(*ClusterStatus)(nil), // 16: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),  // 17: tamp.v1.MemberStatus
+	(*Member)(nil),        // 18: tamp.v1.Member
 	(*History)(nil),       // 19: tamp.v1.History
-	(*Table)(nil),         // 20: tamp.v1.Table
+	(*Placement)(nil),     // 20: tamp.v1.Placement
+	(*Table)(nil),         // 21: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	4,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
-	5,  // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	18, // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	8,  // 5: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	9,  // 6: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	6,  // 7: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	7,  // 5: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	8,  // 6: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	5,  // 7: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
 	3,  // 8: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 9: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 9: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
 	19, // 10: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 11: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	14, // 13: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	20, // 14: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	13, // 15: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	13, // 16: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	13, // 17: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	15, // 18: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	20, // 19: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	16, // 20: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 21: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 22: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	18, // 23: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	7,  // 24: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 25: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	14, // 26: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	20, // 27: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	19, // 28: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	15, // 29: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	10, // 30: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	11, // 11: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	20, // 13: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	13, // 14: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	21, // 15: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 16: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 17: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 18: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 19: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	21, // 20: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 21: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 22: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 23: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 24: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	20, // 25: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 26: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 27: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 28: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	21, // 29: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	19, // 30: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 31: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	9,  // 32: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2452,6 +2420,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_history_proto_init()
+	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2459,7 +2428,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,14 +7,14 @@ const SHARDS_NAMED = 4;
 export function summary({ id, genesis, members, ready, warnings, tables }) {
   const up = members.filter((member) => member.status).length;
   const health = !ready ? badge("bad", "Not serving") : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
-  const self = genesis.members.find((member) => member.id === id);
+  const self = members.find((member) => member.id === id);
   return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name)),
     tables !== "" && badge("accent", ["only tables ", name(`${tables}*`)], "Your credential is limited to these. Plots and totals are of the whole cluster.")];
 }
 
 // For when this node is silent. A link keeps the view.
-export function otherMembers({ id, genesis, members }) {
-  const others = members.filter((_, i) => genesis.members[i].id !== id);
+export function otherMembers({ id, members }) {
+  const others = members.filter((member) => member.id !== id);
   const link = (m) => h("a", { href: `${location.protocol}//${m.address}/${location.hash}` }, `${m.name} (${m.address})`);
   return others.length > 0 && ["These members serve the page too: ", others.map((m, i) => [i > 0 && ", ", link(m)]), "."];
 }

@@ -1,24 +1,22 @@
-package shard
+package placement
 
 import (
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestAsManyShardsAsMembersGivesEachOneLeadership(t *testing.T) {
 	for _, replicas := range []uint32{1, 3, 5} {
 		for n := replicas; n <= 12; n++ {
-			genesis := &tampv1.Genesis{Replicas: replicas}
+			genesis := &tampv1.Genesis{Replicas: replicas, Shards: n}
 			for id := range n {
 				genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(id + 1)})
 			}
 			leads, holds := make([]uint32, n), make([]uint32, n)
 			for shard := range n {
-				group := Members(genesis, shard)
+				group := Initial(genesis).Holders(shard)
 				leads[group[0]-1]++
 				for _, id := range slices.Compact(slices.Sorted(slices.Values(group))) {
 					holds[id-1]++
@@ -28,13 +26,5 @@ func TestAsManyShardsAsMembersGivesEachOneLeadership(t *testing.T) {
 				t.Errorf("%d members, %d replicas: they lead %v and hold %v", n, replicas, leads, holds)
 			}
 		}
-	}
-}
-
-func TestTheLeaseClockStandsStillInAStallAndNeverCatchesUp(t *testing.T) {
-	clock := newLeaseClock(time.Hour, 1000)
-	stalled := clock.read(2*time.Hour, 1000)
-	if next := clock.read(2*time.Hour+100*time.Millisecond, stalled); stalled != 1000+catalog.MaxClockLeadMs || next != stalled+100 {
-		t.Fatal(stalled, next)
 	}
 }

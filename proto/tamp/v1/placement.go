@@ -1,0 +1,94 @@
+package tampv1
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Current returns the members that have not been removed, by id.
+func (p *Placement) Current() []*Member {
+	return slices.DeleteFunc(slices.Clone(p.GetMembers()), (*Member).IsRemoved)
+}
+
+// Member returns the member with an id, even a removed one, or nil.
+func (p *Placement) Member(id uint64) *Member {
+	if id == 0 || id > uint64(len(p.GetMembers())) {
+		return nil
+	}
+	return p.Members[id-1]
+}
+
+// Name returns a member's name, or a stand-in if this placement is too old to know it.
+func (p *Placement) Name(id uint64) string {
+	if m := p.Member(id); m != nil {
+		return m.Name
+	}
+	return fmt.Sprint("member ", id)
+}
+
+// Holders returns the member that holds each of a shard's seats. A seat that is moving counts as its earlier holder's.
+func (p *Placement) Holders(shard uint32) []uint64 {
+	var holders []uint64
+	for _, seat := range p.Shards[shard].Seats {
+		holders = append(holders, seat.Claimants()[0])
+	}
+	return holders
+}
+
+// Hosts returns every member that may have a replica of a shard.
+func (p *Placement) Hosts(shard uint32) []uint64 {
+	var hosts []uint64
+	for _, seat := range p.Shards[shard].Seats {
+		hosts = append(hosts, seat.Claimants()...)
+	}
+	return hosts
+}
+
+// SeatOf returns the seat for which a member keeps a replica of a shard, or nil if it keeps none.
+func (p *Placement) SeatOf(shard uint32, member uint64) *Seat {
+	for _, seat := range p.Shards[shard].Seats {
+		if slices.Contains(seat.Claimants(), member) {
+			return seat
+		}
+	}
+	return nil
+}
+
+// Moves counts the seats that are moving, and those that wait their turn.
+func (p *Placement) Moves() (moving, waiting int) {
+	for _, shard := range p.GetShards() {
+		for _, seat := range shard.Seats {
+			if seat.IsMoving() {
+				moving++
+			}
+			if seat.Target != 0 {
+				waiting++
+			}
+		}
+	}
+	return moving, waiting
+}
+
+// Settled reports whether every change of members has been carried out.
+func (p *Placement) Settled() bool {
+	moving, waiting := p.Moves()
+	return moving+waiting == 0 && !slices.ContainsFunc(p.GetMembers(), (*Member).IsLeaving)
+}
+
+// Supersedes reports whether p is newer than another placement of the same cluster.
+func (p *Placement) Supersedes(other *Placement) bool {
+	return cmp.Or(cmp.Compare(p.GetVersion(), other.GetVersion()), cmp.Compare(p.GetNonce(), other.GetNonce())) > 0
+}
+
+// IsLeaving reports whether the member's removal has begun and not ended.
+func (m *Member) IsLeaving() bool { return m.GetState() == MemberState_MEMBER_STATE_LEAVING }
+
+// IsRemoved reports whether the member is out of the cluster.
+func (m *Member) IsRemoved() bool { return m.GetState() == MemberState_MEMBER_STATE_REMOVED }
+
+// IsMoving reports whether a move has begun and is not yet known to have ended.
+func (s *Seat) IsMoving() bool { return len(s.GetFormer()) > 0 }
+
+// Claimants returns the members that may have the seat's replica. The last is the one that should.
+func (s *Seat) Claimants() []uint64 { return append(slices.Clip(s.Former), s.Holder) }
