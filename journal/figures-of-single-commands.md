@@ -73,3 +73,7 @@ ext4 and no journal. The store is `tamp store`, syncing, on the same cores. Ther
 | `SmallJobsInStore ./format` | The same through the store, from 600 slots | 4,100 to 5,100 jobs/s |
 | `LargeJob ./format` | Two sstables of 256 MiB through the store | 133 to 189 MB/s |
 | `LargeObject ./s3store` | One object of 64 MiB | 249 to 284 MB/s to write, and 1,480 to 2,340 to read |
+
+## Python
+
+Against `tamp up` on 8 cores, appending 100 rows took 20 ms, and 20 million unsorted ones 11 s. Reading one key of those took 56 ms and one row group, which was 4.6% of the table's 158 MB.
