@@ -119,5 +119,6 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
 | [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
 | [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
+| [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |

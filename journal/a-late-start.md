@@ -1,5 +1,7 @@
 # A late start
 
+**Outcome, which stands.** The one late start of the fifth audit most likely came from a stalled disk, and not from Tamp. That is inferred, not proved.
+
 **Problem.** In [the fifth audit](audit.md#the-fifth-audit), one job started about 90 ms past promise 9's 1 s, while the writers caught up after the faults.
 No shard granted anything for half a second of that wait. The load average reached 263, and the race tests shared the disk. The history has since been lost.
 

@@ -1,5 +1,7 @@
 # A shard without a quorum
 
+**Decision, which stands.** A node stays in service while it reaches as many shards as any other does, and every shard keeps a copy of the credentials.
+
 **Problem.** The doors already served the other shards, and the simulator agreed. But a door said "elsewhere" whenever any shard was out of
 reach, and then they all said it. On six real processes with two killed, ingests and jobs did go on, between moves. What failed was around them:
 a slot could not close, because its decline waited for every shard, and the test hung there. By reading, `/readyz` also failed on every node, so a load balancer

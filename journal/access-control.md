@@ -1,5 +1,7 @@
 # Access control
 
+**Decision, which stands.** Members prove themselves with a key of their own. Clients hold a random secret, whose digest each node looks up in its copy of a replicated list.
+
 A node beyond loopback was either refused or open to all. It needed encryption, proof of membership and revocable roles,
 with no cost for each job, and with a way in when the cluster is down. Only the chosen design was built; the options below
 were rejected by argument, not by measurement.

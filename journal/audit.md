@@ -1,5 +1,7 @@
 # The independent audit
 
+**Superseded.** These six audits were of the first release. [The index](README.md#testing-and-measuring) has the later ones.
+
 Made by a model that wrote none of the code under audit. It is no person's review. Local runs had 16 shared cores, at load averages of 45 to 280.
 
 ## What is promised

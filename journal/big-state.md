@@ -1,5 +1,7 @@
 # Twenty million files
 
+**Decision, which stands.** A table's results queue apart from its ingests, and work that visits every table is done in small steps. The figures are the first release's.
+
 **Problem.** `bench scale` had only run at a tenth of its size. At full size its first run managed 12,400 of 20,000 jobs/s, with a commit p99 of 4 s,
 and stalled for 26 s in a storm of elections while a replica caught up. The machine's load average was above 150, so the first task was to tell
 its faults from ours.

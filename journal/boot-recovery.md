@@ -1,5 +1,7 @@
 # Recovering before Raft starts
 
+**Decision, which stands.** A replica that cannot prove its disk current asks the other replicas before it starts Raft. A marker in memory spares it that after a mere crash of the process.
+
 ## The problem
 
 Raft loses acknowledged entries when a disk returns old or empty, and does not notice. With recovery switched off, one of our scenarios read 6 entries after 131 had

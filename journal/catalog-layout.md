@@ -1,5 +1,7 @@
 # How the catalog holds files
 
+**Decision, which stands.** Runs are packed into immutable pages that span cells, and a page is its own snapshot form. A cell's newest runs now wait in [a slab](slabs.md) first.
+
 **Problem.** The prototype spent 24% of the leader in the apply and 19% in garbage collection, and
 243 bytes a file. Its records were structs with three strings in a copy-on-write tree, copied after
 every batch, and it reserved and removed inputs one by one. The budget is 150 bytes a file at 20 million

@@ -1,5 +1,7 @@
 # Catching up, and starting cold
 
+**Decision, which stands.** A replica that is far behind copies its donor's present state from memory, not the donor's last snapshot.
+
 **Problem.** At the design tier on three machines of 8 cores, with three shards, an empty node took 76 and 94 s to catch up, against 60. The slowest commit meanwhile took 1.1 to 1.2 s, against 1.
 A cold restart took 21.4 s, against 20. Two copies from one donor took 30 to 66 s where one from the other took 6, and we did not know why.
 

@@ -1,5 +1,7 @@
 # Giving PostgreSQL Tamp's protocol
 
+**Partly overturned.** A PostgreSQL peer is still given Tamp's own protocol, so that a gain is not credited to Tamp unfairly. The headline now uses [a stronger schema](baseline.md).
+
 Tamp sends a slot's result and its next poll together, so a job costs one durable round trip. The batched
 PostgreSQL peer paid two. That gain is open to any store, so a ratio against the old peer alone would credit
 Tamp's design with something that a PostgreSQL team could copy in a day.

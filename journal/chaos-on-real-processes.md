@@ -1,5 +1,7 @@
 # Chaos on real processes
 
+**Decision, which stands.** Every process records its own calls on one monotonic clock, and time bounds are excused only within recorded faults.
+
 The simulator runs the core. Nothing ran the shell, the client, the collector and the store together under faults. Every figure here comes from a
 32-core machine shared with builds and other tests, at load averages of 50 to 200.
 

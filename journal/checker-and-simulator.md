@@ -1,5 +1,7 @@
 # One checker, and a simulator that feeds it
 
+**Partly overturned.** The checker still replays results by version, and has Porcupine judge only the versions. It now follows [files, not runs](checking-by-file.md).
+
 ## Porcupine cannot take a table as it is
 
 A burst leaves up to 300,000 commits on one table, hundreds of them in flight at once. Porcupine caches a bit set as long as the history for each state that it

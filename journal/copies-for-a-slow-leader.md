@@ -1,5 +1,7 @@
 # Copies for a slow leader
 
+**Decision, which stands.** A door resends only after a gap in the numbered messages, and a client moves only to a node that is ready. So a slow leader gets no extra work.
+
 **Problem.** We ran three of `tamp-lab bench failover --shards 1 --duration 12s --long-jobs 0` at once on 2 cores of a busy machine.
 Two acknowledged nothing for 10 s and more, commits took up to 44 s, and one log reached term 5. Two loops, found by reading the code, turn slowness into more work:
 

@@ -1,5 +1,7 @@
 # Drawing a table of 2 million files
 
+**Partly overturned.** A table is still sketched in one pass over its packed pages. The plots' history is now [kept by the members](the-last-hour.md), not the browser.
+
 **Problem.** The dashboard draws a table's cells and runs, and must stay quick on the largest table. The only call that showed runs was the
 listing. It sends every file, does not say which runs a job holds, and cannot be asked for "the cells with the most runs", which are the
 ones that an operator is looking for.

@@ -1,5 +1,7 @@
 # Our own election timers
 
+**Decision, which stands.** Tamp times elections itself and calls Raft's `Campaign`, so that a seed replays exactly and a deaf leader resigns promptly.
+
 Times are simulated: 2 ms round trip, 2 ms syncs, 100 seeds each, from the fault until the next leader can propose.
 
 ## Seeding

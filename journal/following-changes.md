@@ -1,5 +1,7 @@
 # What a replica remembers for followers
 
+**Decision, which stands.** For a table that is being followed, a replica remembers where it changed, not what changed, and answers from the present state.
+
 **Problem.** A reader that caches a listing had to fetch all of it for each commit: 143 ms at 200,000 runs, against 2.6 ms at 1,000.
 
 **Options.** Only the last was built; the others were turned down on paper.

@@ -1,5 +1,7 @@
 # From a tie with PostgreSQL to more than twice its rate
 
+**Superseded.** This is how the first release sped up grants and commits alone. The bitmaps remain; the log and the loops were [rebuilt](rounds.md), and [the whole cycle](baseline.md) is now the measure.
+
 **Problem.** The first whole system already had the prototype's known leads built in: one durable round trip a job,
 packed records, batched messages. It did 29,600 jobs/s on `commit`, where batched PostgreSQL did 25,000 to 36,000.
 A profile showed why: the shard's one goroutine was nearly always busy, at 20 µs a job in the apply on every replica,

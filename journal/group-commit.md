@@ -1,5 +1,7 @@
 # Group commit
 
+**Partly overturned.** Tables still share one log entry, and a result still travels with the next poll. Entries no longer leave without a timer: see [shared rounds](rounds.md).
+
 **What others taught.** PostgreSQL, MySQL and RocksDB all take whoever is waiting when the last flush ends,
 and their optional delays default to zero. FoundationDB and RocksDB cap a batch in bytes. TigerBeetle shows that one
 core can keep up if batches are large and the apply is cheap. Nomad plans against an optimistic view while

@@ -1,5 +1,7 @@
 # How far the heap may grow between collections
 
+**Decision, which stands.** After each collection Tamp sets how far Go's heap may grow: a lot when it is small, and little when it is huge.
+
 **Problem.** Go's default lets the heap double. A new cluster's few megabytes are then collected constantly, and a replica with 10 GiB live needs 20.
 The prototype's figures: starting empty, collection took 26 to 30% of the leader's CPU.
 

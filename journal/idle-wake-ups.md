@@ -1,5 +1,7 @@
 # What an idle coordinator spends
 
+**Partly overturned.** An idle node is still cheap because its timers fire together. The loops that were measured here gave way to [shared rounds](rounds.md).
+
 **Problem.** With 600 polls waiting, the busiest coordinator used 6.4% of a core on a quiet machine, with one shard. The target is 5%.
 
 **Polls are not the cost.** With three shards, 60 connections cost 9.5% and one connection 7.9%. In a profile the step loops were 9% of the CPU. The Go

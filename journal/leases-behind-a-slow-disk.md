@@ -1,5 +1,7 @@
 # Held leases ran out behind a slow disk
 
+**Decision, which stands.** Renewals go ahead of other commands, a client limits its resends, and a new leader waits briefly before it expires a lease.
+
 A burst on a saturated disk had a held, renewed ingest lease judged late, and left no logs. Chaos never showed it: it holds about a thousand leases at most, and the burst holds 40,000.
 A throwaway program held 40,000 leases through the real client, slowed every sync for 40 s, and counted.
 

@@ -1,5 +1,7 @@
 # Telling a dead node from a slow link or a paused client
 
+**Decision, which stands.** A client counts silence in ticks that it has itself handled, and waits longer only for a node that answers and then falls silent, as one behind a slow link does.
+
 ## The problem
 
 A client must leave a paused node in about 1 s. gRPC's keepalive cannot go below 10 s, so the session pings. But

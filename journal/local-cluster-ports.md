@@ -1,5 +1,7 @@
 # Ports for a cluster of child processes
 
+**Decision, which stands.** The parent of a local cluster keeps each port bound without listening, so a killed node gets its port back.
+
 The demo, the process tests and the lab all start coordinators on loopback, many at once, and kill and restart them.
 A member's address is fixed at init, so a node must get the same port back, and nobody else may take it while the node is down.
 

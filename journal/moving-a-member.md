@@ -1,5 +1,7 @@
 # A member at a new address
 
+**Decision, which stands.** A member announces a new address when it greets a peer. Moves are numbered, and the highest number wins.
+
 **The problem.** Addresses were fixed at init. Replacing a machine at a new address meant restarting every other member with `--peer-address`. In a group of three
 with one dead, each such restart is an outage.
 

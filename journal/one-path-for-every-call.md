@@ -1,5 +1,7 @@
 # One path for every call
 
+**Decision, which stands.** Plain gRPC calls and HTTP requests go through the same sessions as the Go client's, so every check is written once.
+
 Three kinds of client reach a node: sessions, plain gRPC calls and HTTP. Each extra path would be another place to forget a limit or, later, a credential.
 So a plain call opens a session of its own at the door, and the HTTP gateway is a gRPC client of its own node, over a pipe in memory.
 grpc-gateway can call the service directly instead, but that mode skips interceptors and has no streams. We did not time the two.

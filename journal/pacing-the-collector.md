@@ -1,5 +1,7 @@
 # Pacing the collector
 
+**Decision, which stands.** The collector bounds its requests in flight, not its rate, so it slows as the store does.
+
 At 500 jobs/s, 5,000 files a second become garbage. The collector has to keep up with that without taking the store from the
 workers, and has to find orphans quickly without listing a million objects again and again.
 

@@ -1,5 +1,7 @@
 # Links between members, and how a wiped node finds its way back
 
+**Decision, which stands.** Members ping over their own streams and drop a connection that gives no receipt, since gRPC's keepalive is too slow for a failover.
+
 ## Noticing a dead connection
 
 **Problem.** Failover has a budget of about a second, but a grpc-go client pings at most every 10 s, and a connection whose packets vanish gives no error.

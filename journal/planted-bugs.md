@@ -1,5 +1,7 @@
 # Can the tests fail? Planted bugs
 
+**Decision, which stands.** Bugs are planted on purpose to show that the simulator and its checker can fail.
+
 The simulator's first 8,000 seeds found nothing wrong with replication, leases or deletes. That is what a sound core looks like, and also what a blind
 checker looks like. So we planted bugs, one at a time, as throwaway patches to a copy of commit aba8194, and ran the 200 seeds that `go test` runs.
 A seed can break several rules.

@@ -1,5 +1,7 @@
 # Long polls, and grants that get lost
 
+**Decision, which stands.** A claim is named by its session and call. A client that moves declines its old session's polls, so a grant that was lost comes back at once.
+
 **What others taught.** Temporal, Consul, SQS and Nomad agree on the shape: park a poll as a cheap waiter,
 end the wait on the server, poll again at once after an empty answer, and wake one waiter for a job.
 Amoro's reports show the faults: a poll that plans every table, or shares a lock with commits. Pyroscope

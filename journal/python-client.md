@@ -1,5 +1,7 @@
 # The Python client
 
+**Decision, which stands.** A snapshot's schema comes from the table's declared columns, and DuckDB hands pyarrow only the filters that both read alike.
+
 All timings are from a 32-core virtual machine with a load average over 100, against `tamp up` on 16 of its cores. They are single runs or small medians.
 
 ## Where a snapshot's schema comes from

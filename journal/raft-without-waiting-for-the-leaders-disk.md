@@ -1,5 +1,7 @@
 # Raft without waiting for the leader's disk
 
+**Decision, which stands.** A committed entry is applied at once, even if this member's disk still lacks it. Only what counts towards a majority waits for a sync.
+
 All times here are simulated, from the tests in `internal/replica`, unless a line says otherwise.
 
 ## The problem

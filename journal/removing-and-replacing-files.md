@@ -1,5 +1,7 @@
 # Removing and replacing a bad file
 
+**Partly overturned.** A replacement is still an ingest that is judged like a merge, and a removal still needs force where it could do hidden harm. One file of a large run can now be [replaced alone](choosing-merges.md).
+
 **Problem.** A quarantined run whose file will never come back stays listed for ever, and fails every scan of its cell.
 
 **Replacing.** A run has one origin, so one file cannot move to a new lease's prefix. Overwriting the object and editing its entry would be two steps,

@@ -1,5 +1,7 @@
 # Letting a wall clock remove data
 
+**Decision, which stands.** A cutoff moves by at most a tenth of the retention period at once. A clock that jumps further stalls retention and drops nothing.
+
 **Problem.** Nothing else in Tamp trusts a wall clock. Retention must, and a leader whose clock reads five years ahead would empty every table
 in one pass, and then refuse all writes. Shard time cannot stand in: it stops whenever the shard is idle.
 

@@ -1,5 +1,7 @@
 # What a rolling restart costs
 
+**Decision, which stands.** On SIGTERM a node hands its shards over and sends its clients elsewhere before it exits.
+
 **The problem.** A restart should stall commits for under 100 ms. A node that just exits costs an election.
 
 **How it is measured.** `tamp-lab bench rolling`: 5,000 jobs/s on 6,000 slots, and each of three nodes in turn passes `ok-to-stop`, gets SIGTERM and

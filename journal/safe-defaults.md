@@ -1,5 +1,7 @@
 # Warnings that became defaults
 
+**Decision, which stands.** Where a caveat in the docs was all that prevented a loss, the command now refuses, or takes the safe course by default.
+
 A caveat in the docs protects only those who read it. Each was reread with one question: what happens to someone who types the shortest command?
 
 | The caveat | What the default did | Now |

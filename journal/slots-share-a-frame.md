@@ -1,5 +1,7 @@
 # Slots that one response woke share the next frame
 
+**Decision, which stands.** A client sends once every slot that the last response woke has run, so their calls share a frame with no timer.
+
 ## The problem
 
 A client has ten slots and one stream. One response grants several jobs, each slot wakes, and a metadata-only

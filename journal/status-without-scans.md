@@ -1,5 +1,7 @@
 # Status that costs the commit path nothing
 
+**Decision, which stands.** Status reads counters and small indexes that the commit path keeps up, and never scans the tables.
+
 **The problem.** A dashboard asks every second for the worst tables, the workers and the failing jobs, and a shard has one goroutine.
 
 **The worst tables.** A heap would cost every commit a reorder. A scan in slices costs 200 visits to the loop at 100,000 tables, each behind a batch.

@@ -1,5 +1,7 @@
 # When an imported object may go
 
+**Decision, which stands.** An imported object passes the collector's usual checks, and is then listed for an operator to release. Tamp never deletes one by itself.
+
 **Problem.** Tamp must not delete an object that it did not name unless an operator asks. The operator needs a list that is safe to act on
 with any tool, and a release must not get round the delay, pins, backups or the check that outputs exist. The options were weighed on paper.
 

@@ -1,5 +1,7 @@
 # Where a real job spends its CPU
 
+**Superseded** by [cheaper requests](real-files.md). The changes here took the first release's burst of real files to 73% of what its store alone could do.
+
 **Problem.** `burst` should reach 85% of `store_jobs_per_s`. It reached 36% at first, and about 48% once workers collected garbage less often.
 The changes below took it to 64 to 68%, and [four more](#four-smaller-changes) to **about 73%**. That is a miss.
 

@@ -1,5 +1,7 @@
 # Where a job's round trip goes
 
+**Partly overturned.** The cheaper commits and grants that this probe led to remain. The stages that it timed were rebuilt as [shared rounds](rounds.md).
+
 **Problem.** `commit` stood at 2.3 times batched PostgreSQL, with [a flat profile and idle cores](following-the-bottleneck.md). A profile says
 where CPU goes, and not what a slot waits for, so we had been guessing.
 
