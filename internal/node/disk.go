@@ -98,9 +98,9 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 		start := time.Now()
 		var snapshot *wire.Snapshot
 		var state any
-		err := h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, func(lent *wire.Snapshot, r io.Reader) (err error) {
-			if state, lent.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
-				snapshot = lent
+		err := h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, func(donated *wire.Snapshot, r io.Reader) (err error) {
+			if state, donated.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
+				snapshot = donated
 			} else if !errors.Is(err, logstore.ErrBadSource) {
 				h.node.fail(h.node.diskFault("store a snapshot", err))
 			}

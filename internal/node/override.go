@@ -86,7 +86,7 @@ func (h *shardHost) preview(ctx context.Context, donor uint64) (state any, err e
 		err = h.member.transport.CopySnapshot(ctx, donor, request, consume)
 		return state, err
 	}
-	_, write, err := receiver{h.node}.Lend(ctx, request)
+	_, write, err := receiver{h.node}.Donate(ctx, request)
 	if err != nil {
 		return nil, err
 	}

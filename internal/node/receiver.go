@@ -72,7 +72,7 @@ func (m *member) deliverReport(b batch, from uint64, r *wire.Report) {
 	}
 }
 
-func (r receiver) Lend(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
+func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
 	h, err := r.hosting(request.Shard)
 	if err != nil {
 		return nil, nil, err
@@ -83,7 +83,7 @@ func (r receiver) Lend(ctx context.Context, request *wire.CopySnapshotRequest) (
 		if request.WithTail {
 			ticket = replica.Ticket()
 		}
-		replica.Lend(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
+		replica.Donate(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
 			if !c.claim() {
 				return
 			}

@@ -201,8 +201,8 @@ type Snapshot struct {
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// The era of the last override entry that it includes.
-	Era           uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	// The timeline of the last override entry that it includes.
+	Timeline      uint64 `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,36 +265,36 @@ func (x *Snapshot) GetBytes() uint64 {
 	return 0
 }
 
-func (x *Snapshot) GetEra() uint64 {
+func (x *Snapshot) GetTimeline() uint64 {
 	if x != nil {
-		return x.Era
+		return x.Timeline
 	}
 	return 0
 }
 
-// One member's time from one recovery to the next. A higher generation supersedes a lower.
-type Life struct {
+// One member's time from one recovery to the next. A higher number supersedes a lower.
+type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Life) Reset() {
-	*x = Life{}
+func (x *Generation) Reset() {
+	*x = Generation{}
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Life) String() string {
+func (x *Generation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Life) ProtoMessage() {}
+func (*Generation) ProtoMessage() {}
 
-func (x *Life) ProtoReflect() protoreflect.Message {
+func (x *Generation) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -306,19 +306,19 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Life.ProtoReflect.Descriptor instead.
-func (*Life) Descriptor() ([]byte, []int) {
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Life) GetGeneration() uint64 {
+func (x *Generation) GetNumber() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.Number
 	}
 	return 0
 }
 
-func (x *Life) GetNonce() uint64 {
+func (x *Generation) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
@@ -334,8 +334,8 @@ type DiskState struct {
 	// Unset until there is one. The stored entries start right after it.
 	Snapshot *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Origin   Origin    `protobuf:"varint,5,opt,name=origin,proto3,enum=tamp.wire.Origin" json:"origin,omitempty"`
-	// The latest life known of each member, this one included, by rising member id.
-	Lives []*Life `protobuf:"bytes,6,rep,name=lives,proto3" json:"lives,omitempty"`
+	// The latest generation known of each member, this one included, by rising member id.
+	Generations []*Generation `protobuf:"bytes,6,rep,name=generations,proto3" json:"generations,omitempty"`
 	// This write's marker, and the one that it replaces. Both are unset during recovery.
 	Marker         *SyncMarker `protobuf:"bytes,7,opt,name=marker,proto3" json:"marker,omitempty"`
 	PreviousMarker *SyncMarker `protobuf:"bytes,8,opt,name=previous_marker,json=previousMarker,proto3" json:"previous_marker,omitempty"`
@@ -408,9 +408,9 @@ func (x *DiskState) GetOrigin() Origin {
 	return Origin_ORIGIN_EMPTY
 }
 
-func (x *DiskState) GetLives() []*Life {
+func (x *DiskState) GetGenerations() []*Generation {
 	if x != nil {
-		return x.Lives
+		return x.Generations
 	}
 	return nil
 }
@@ -486,9 +486,9 @@ func (x *SyncMarker) GetSyncs() uint64 {
 // From one replica of a shard to another.
 type ReplicaMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	From  *Life                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The receiver's life, as the sender knows it. A message without a body says only this.
-	To *Life `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	From  *Generation            `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The receiver's generation, as the sender knows it. A message without a body says only this.
+	To *Generation `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ReplicaMessage_Raft
@@ -535,14 +535,14 @@ func (*ReplicaMessage) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReplicaMessage) GetFrom() *Life {
+func (x *ReplicaMessage) GetFrom() *Generation {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *ReplicaMessage) GetTo() *Life {
+func (x *ReplicaMessage) GetTo() *Generation {
 	if x != nil {
 		return x.To
 	}
@@ -672,7 +672,7 @@ func (*ReplicaMessage_Hold) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Resign) isReplicaMessage_Body() {}
 
-// The fields of a raftpb.Message that travel, with a loan in place of a snapshot's data.
+// The fields of a raftpb.Message that travel, with an offer in place of a snapshot's data.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -685,8 +685,8 @@ type RaftMessage struct {
 	RejectHint uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// With these two, index is where the sender's log in memory starts.
-	Snapshot      *Position `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Loan          *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
+	Snapshot      *Position      `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Offer         *SnapshotOffer `protobuf:"bytes,11,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,15 +791,15 @@ func (x *RaftMessage) GetSnapshot() *Position {
 	return nil
 }
 
-func (x *RaftMessage) GetLoan() *Loan {
+func (x *RaftMessage) GetOffer() *SnapshotOffer {
 	if x != nil {
-		return x.Loan
+		return x.Offer
 	}
 	return nil
 }
 
 // Invites a member to copy the sender's state, which is frozen only when the copy begins.
-type Loan struct {
+type SnapshotOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Good until the sender restarts or its term changes.
 	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -809,20 +809,20 @@ type Loan struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Loan) Reset() {
-	*x = Loan{}
+func (x *SnapshotOffer) Reset() {
+	*x = SnapshotOffer{}
 	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Loan) String() string {
+func (x *SnapshotOffer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Loan) ProtoMessage() {}
+func (*SnapshotOffer) ProtoMessage() {}
 
-func (x *Loan) ProtoReflect() protoreflect.Message {
+func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -834,26 +834,26 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
-func (*Loan) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
+func (*SnapshotOffer) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Loan) GetTicket() uint64 {
+func (x *SnapshotOffer) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
 	}
 	return 0
 }
 
-func (x *Loan) GetIndex() uint64 {
+func (x *SnapshotOffer) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-// From a recovering member: refuse my earlier lives and say what you hold.
+// From a recovering member: refuse my earlier generations and say what you hold.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -892,11 +892,11 @@ func (*Hello) Descriptor() ([]byte, []int) {
 
 // The reply to a Hello. All of it is on the sender's disk.
 type Standing struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Last   *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	Origin Origin                 `protobuf:"varint,3,opt,name=origin,proto3,enum=tamp.wire.Origin" json:"origin,omitempty"`
-	Lives  []*Life                `protobuf:"bytes,4,rep,name=lives,proto3" json:"lives,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Last        *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Origin      Origin                 `protobuf:"varint,3,opt,name=origin,proto3,enum=tamp.wire.Origin" json:"origin,omitempty"`
+	Generations []*Generation          `protobuf:"bytes,4,rep,name=generations,proto3" json:"generations,omitempty"`
 	// From a leader: an entry that it proposed after the Hello, and has committed.
 	Barrier *Position `protobuf:"bytes,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The sender counted the receiver's disk in an operator's override, which so covers the receiver too.
@@ -956,9 +956,9 @@ func (x *Standing) GetOrigin() Origin {
 	return Origin_ORIGIN_EMPTY
 }
 
-func (x *Standing) GetLives() []*Life {
+func (x *Standing) GetGenerations() []*Generation {
 	if x != nil {
-		return x.Lives
+		return x.Generations
 	}
 	return nil
 }
@@ -1039,7 +1039,7 @@ type Fetched struct {
 	Found   bool        `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
 	Entries []*LogEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If it does not. Unset means that the sender's log starts at the very beginning.
-	Loan          *Loan `protobuf:"bytes,5,opt,name=loan,proto3" json:"loan,omitempty"`
+	Offer         *SnapshotOffer `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,9 +1102,9 @@ func (x *Fetched) GetEntries() []*LogEntry {
 	return nil
 }
 
-func (x *Fetched) GetLoan() *Loan {
+func (x *Fetched) GetOffer() *SnapshotOffer {
 	if x != nil {
-		return x.Loan
+		return x.Offer
 	}
 	return nil
 }
@@ -1210,34 +1210,33 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"p\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"z\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\x04R\x03era\"<\n" +
-	"\x04Life\x12\x1e\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x04R\btimeline\":\n" +
 	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xbd\x02\n" +
+	"Generation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xcf\x02\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12/\n" +
 	"\bsnapshot\x18\x04 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\x12)\n" +
-	"\x06origin\x18\x05 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x12%\n" +
-	"\x05lives\x18\x06 \x03(\v2\x0f.tamp.wire.LifeR\x05lives\x12-\n" +
+	"\x06origin\x18\x05 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x127\n" +
+	"\vgenerations\x18\x06 \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12-\n" +
 	"\x06marker\x18\a \x01(\v2\x15.tamp.wire.SyncMarkerR\x06marker\x12>\n" +
 	"\x0fprevious_marker\x18\b \x01(\v2\x15.tamp.wire.SyncMarkerR\x0epreviousMarker\"6\n" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb5\x03\n" +
-	"\x0eReplicaMessage\x12#\n" +
-	"\x04from\x18\x01 \x01(\v2\x0f.tamp.wire.LifeR\x04from\x12\x1f\n" +
-	"\x02to\x18\x02 \x01(\v2\x0f.tamp.wire.LifeR\x02to\x12,\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xc1\x03\n" +
+	"\x0eReplicaMessage\x12)\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
 	"\x04raft\x18\x03 \x01(\v2\x16.tamp.wire.RaftMessageH\x00R\x04raft\x12(\n" +
 	"\x05hello\x18\x04 \x01(\v2\x10.tamp.wire.HelloH\x00R\x05hello\x121\n" +
 	"\bstanding\x18\x05 \x01(\v2\x13.tamp.wire.StandingH\x00R\bstanding\x12(\n" +
@@ -1247,7 +1246,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplayingB\x06\n" +
-	"\x04body\"\xd6\x02\n" +
+	"\x04body\"\xe1\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1260,28 +1259,28 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x12/\n" +
 	"\bsnapshot\x18\n" +
-	" \x01(\v2\x13.tamp.wire.PositionR\bsnapshot\x12#\n" +
-	"\x04loan\x18\v \x01(\v2\x0f.tamp.wire.LoanR\x04loan\"4\n" +
-	"\x04Loan\x12\x16\n" +
+	" \x01(\v2\x13.tamp.wire.PositionR\bsnapshot\x12.\n" +
+	"\x05offer\x18\v \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"=\n" +
+	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\a\n" +
-	"\x05Hello\"\xe4\x01\n" +
+	"\x05Hello\"\xf6\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x04last\x12)\n" +
-	"\x06origin\x18\x03 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x12%\n" +
-	"\x05lives\x18\x04 \x03(\v2\x0f.tamp.wire.LifeR\x05lives\x12-\n" +
+	"\x06origin\x18\x03 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x127\n" +
+	"\vgenerations\x18\x04 \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12-\n" +
 	"\abarrier\x18\x05 \x01(\v2\x13.tamp.wire.PositionR\abarrier\x12\x1a\n" +
 	"\boverride\x18\x06 \x01(\bR\boverride\"B\n" +
 	"\x05Fetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
-	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\x97\x01\n" +
+	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\xa2\x01\n" +
 	"\aFetched\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\bR\x05found\x12-\n" +
-	"\aentries\x18\x04 \x03(\v2\x13.tamp.wire.LogEntryR\aentries\x12#\n" +
-	"\x04loan\x18\x05 \x01(\v2\x0f.tamp.wire.LoanR\x04loan\"\x1c\n" +
+	"\aentries\x18\x04 \x03(\v2\x13.tamp.wire.LogEntryR\aentries\x12.\n" +
+	"\x05offer\x18\x05 \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"\x1c\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
@@ -1312,12 +1311,12 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*LogEntry)(nil),       // 1: tamp.wire.LogEntry
 	(*Position)(nil),       // 2: tamp.wire.Position
 	(*Snapshot)(nil),       // 3: tamp.wire.Snapshot
-	(*Life)(nil),           // 4: tamp.wire.Life
+	(*Generation)(nil),     // 4: tamp.wire.Generation
 	(*DiskState)(nil),      // 5: tamp.wire.DiskState
 	(*SyncMarker)(nil),     // 6: tamp.wire.SyncMarker
 	(*ReplicaMessage)(nil), // 7: tamp.wire.ReplicaMessage
 	(*RaftMessage)(nil),    // 8: tamp.wire.RaftMessage
-	(*Loan)(nil),           // 9: tamp.wire.Loan
+	(*SnapshotOffer)(nil),  // 9: tamp.wire.SnapshotOffer
 	(*Hello)(nil),          // 10: tamp.wire.Hello
 	(*Standing)(nil),       // 11: tamp.wire.Standing
 	(*Fetch)(nil),          // 12: tamp.wire.Fetch
@@ -1328,11 +1327,11 @@ var file_internal_wire_replica_proto_goTypes = []any{
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	3,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
 	0,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
-	4,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Life
+	4,  // 2: tamp.wire.DiskState.generations:type_name -> tamp.wire.Generation
 	6,  // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
 	6,  // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
-	4,  // 5: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Life
-	4,  // 6: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Life
+	4,  // 5: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
+	4,  // 6: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
 	8,  // 7: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
 	10, // 8: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
 	11, // 9: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
@@ -1342,14 +1341,14 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	15, // 13: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
 	1,  // 14: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
 	2,  // 15: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	9,  // 16: tamp.wire.RaftMessage.loan:type_name -> tamp.wire.Loan
+	9,  // 16: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
 	2,  // 17: tamp.wire.Standing.last:type_name -> tamp.wire.Position
 	0,  // 18: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	4,  // 19: tamp.wire.Standing.lives:type_name -> tamp.wire.Life
+	4,  // 19: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
 	2,  // 20: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
 	2,  // 21: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
 	1,  // 22: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	9,  // 23: tamp.wire.Fetched.loan:type_name -> tamp.wire.Loan
+	9,  // 23: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name

@@ -142,8 +142,8 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Era != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+	if m.Timeline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timeline))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -171,7 +171,7 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Life) MarshalVT() (dAtA []byte, err error) {
+func (m *Generation) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -184,12 +184,12 @@ func (m *Life) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Life) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Generation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Life) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -207,8 +207,8 @@ func (m *Life) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -265,9 +265,9 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if len(m.Lives) > 0 {
-		for iNdEx := len(m.Lives) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Generations) > 0 {
+		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -617,8 +617,8 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Loan != nil {
-		size, err := m.Loan.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Offer != nil {
+		size, err := m.Offer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -699,7 +699,7 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Loan) MarshalVT() (dAtA []byte, err error) {
+func (m *SnapshotOffer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -712,12 +712,12 @@ func (m *Loan) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Loan) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SnapshotOffer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Loan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -826,9 +826,9 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Lives) > 0 {
-		for iNdEx := len(m.Lives) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Generations) > 0 {
+		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -940,8 +940,8 @@ func (m *Fetched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Loan != nil {
-		size, err := m.Loan.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Offer != nil {
+		size, err := m.Offer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1116,21 +1116,21 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
-	if m.Era != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	if m.Timeline != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timeline))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Life) SizeVT() (n int) {
+func (m *Generation) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	if m.Nonce != 0 {
 		n += 9
@@ -1161,8 +1161,8 @@ func (m *DiskState) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
-	if len(m.Lives) > 0 {
-		for _, e := range m.Lives {
+	if len(m.Generations) > 0 {
+		for _, e := range m.Generations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1358,15 +1358,15 @@ func (m *RaftMessage) SizeVT() (n int) {
 		l = m.Snapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Loan != nil {
-		l = m.Loan.SizeVT()
+	if m.Offer != nil {
+		l = m.Offer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Loan) SizeVT() (n int) {
+func (m *SnapshotOffer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1408,8 +1408,8 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
-	if len(m.Lives) > 0 {
-		for _, e := range m.Lives {
+	if len(m.Generations) > 0 {
+		for _, e := range m.Generations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1463,8 +1463,8 @@ func (m *Fetched) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Loan != nil {
-		l = m.Loan.SizeVT()
+	if m.Offer != nil {
+		l = m.Offer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1807,9 +1807,9 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
 			}
-			m.Era = 0
+			m.Timeline = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1819,7 +1819,7 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Era |= uint64(b&0x7F) << shift
+				m.Timeline |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1846,7 +1846,7 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Life) UnmarshalVT(dAtA []byte) error {
+func (m *Generation) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1869,17 +1869,17 @@ func (m *Life) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Life: wiretype end group for non-group")
+			return fmt.Errorf("proto: Generation: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Life: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Generation: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
 			}
-			m.Generation = 0
+			m.Number = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1889,7 +1889,7 @@ func (m *Life) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Number |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2069,7 +2069,7 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2096,8 +2096,8 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lives = append(m.Lives, &Life{})
-			if err := m.Lives[len(m.Lives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Generations = append(m.Generations, &Generation{})
+			if err := m.Generations[len(m.Generations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2334,7 +2334,7 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.From == nil {
-				m.From = &Life{}
+				m.From = &Generation{}
 			}
 			if err := m.From.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2370,7 +2370,7 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.To == nil {
-				m.To = &Life{}
+				m.To = &Generation{}
 			}
 			if err := m.To.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2974,7 +2974,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Loan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Offer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3001,10 +3001,10 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Loan == nil {
-				m.Loan = &Loan{}
+			if m.Offer == nil {
+				m.Offer = &SnapshotOffer{}
 			}
-			if err := m.Loan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Offer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3030,7 +3030,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Loan) UnmarshalVT(dAtA []byte) error {
+func (m *SnapshotOffer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3053,10 +3053,10 @@ func (m *Loan) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Loan: wiretype end group for non-group")
+			return fmt.Errorf("proto: SnapshotOffer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Loan: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SnapshotOffer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3266,7 +3266,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3293,8 +3293,8 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lives = append(m.Lives, &Life{})
-			if err := m.Lives[len(m.Lives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Generations = append(m.Generations, &Generation{})
+			if err := m.Generations[len(m.Generations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3587,7 +3587,7 @@ func (m *Fetched) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Loan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Offer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3614,10 +3614,10 @@ func (m *Fetched) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Loan == nil {
-				m.Loan = &Loan{}
+			if m.Offer == nil {
+				m.Offer = &SnapshotOffer{}
 			}
-			if err := m.Loan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Offer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -439,7 +439,7 @@ type CopySnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Greeting *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Of a Loan.
+	// Of a SnapshotOffer.
 	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For the preview of an override, which has no ticket. The state is preceded by a Tail, with its length.
 	WithTail      bool `protobuf:"varint,4,opt,name=with_tail,json=withTail,proto3" json:"with_tail,omitempty"`

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Census gathers what the members hold, for one life of a recovering member.
+// Census gathers what the members hold, for one generation of a recovering member.
 type Census struct {
 	self    uint64
 	members []uint64
@@ -31,7 +31,7 @@ func NewCensus(self uint64, members []uint64, own *wire.Standing) *Census {
 	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}}
 }
 
-// Record takes a reply to this life's Hello.
+// Record takes a reply to this generation's Hello.
 func (c *Census) Record(from uint64, s *wire.Standing) {
 	c.standings[from] = s
 	c.trusting = c.trusting || s.GetOverride()
@@ -86,7 +86,7 @@ func (c *Census) Proof() (Proof, bool) {
 		// cluster starts from a snapshot of term 0, which init gives to every member alike.
 		return best, true
 	case hasBarrier && len(c.standings)-1 >= c.majority():
-		// A majority of the others has an entry newer than this life, and refuses the earlier lives.
+		// A majority of the others has an entry newer than this generation, and refuses the earlier generations.
 		return barrier, true
 	default:
 		return best, c.trusting && c.Trustworthy()

@@ -15,8 +15,8 @@ type Copy struct {
 	// Whole says that none of the member's own log stays. Start is then the end of the donor's
 	// state, or zero if the donor has its log from the beginning. Otherwise Start is in the member's own log.
 	Whole bool
-	// Loan is set while the donor's state is awaited. Nothing is requested until StartFrom.
-	Loan *wire.Loan
+	// Offer is set while the donor's state is awaited. Nothing is requested until StartFrom.
+	Offer *wire.SnapshotOffer
 
 	commit  Position
 	request uint64
@@ -37,7 +37,7 @@ func (c *Copy) End() Position {
 }
 
 // Done reports whether the entries are all here.
-func (c *Copy) Done() bool { return c.Loan == nil && c.End().Covers(c.Target) }
+func (c *Copy) Done() bool { return c.Offer == nil && c.End().Covers(c.Target) }
 
 // Request returns the next request to the donor. It may be sent many times.
 func (c *Copy) Request() *wire.Fetch { return &wire.Fetch{Id: c.request, After: c.End().Wire()} }
@@ -60,10 +60,10 @@ func (c *Copy) Add(f *wire.Fetched) bool {
 	case c.Start != c.commit:
 		c.Start = c.commit
 	default:
-		c.Whole, c.Loan, c.Start = true, f.GetLoan(), Position{}
+		c.Whole, c.Offer, c.Start = true, f.GetOffer(), Position{}
 	}
 	return true
 }
 
 // StartFrom says where the donor's state ends, once it has arrived.
-func (c *Copy) StartFrom(end Position) { c.Start, c.Loan = end, nil }
+func (c *Copy) StartFrom(end Position) { c.Start, c.Offer = end, nil }

@@ -1,7 +1,7 @@
 // Package recovery is the boot protocol: what a member does before Raft starts, because its disk
 // may be old or empty and Raft would not notice.
 //
-// Unless its sync marker vouches for the disk (Intact), the member starts a new life (Lives), asks
+// Unless its sync marker vouches for the disk (Intact), the member starts a new generation (Generations), asks
 // the others what they hold until it has a proof (Census), and copies a log that is good enough (Copy).
 // It then stores that log with the highest term that it saw, and with its vote for that term spent.
 //
@@ -54,12 +54,14 @@ func Origin(state *wire.DiskState, marker *wire.SyncMarker) wire.Origin {
 	return state.GetOrigin()
 }
 
-const eraShift = 32
+const timelineShift = 32
 
-// Era counts overrides, loosely: each one raises the term into a later era. Raft's guarantees hold
-// within an era. An entry committed in an earlier one may have been lost.
-func Era(term uint64) uint64 { return term >> eraShift }
+// Timeline names the branch of history that a term is on. Each override raises the term into a later timeline. Raft's guarantees hold
+// within a timeline. An entry committed in an earlier one may have been lost.
+func Timeline(term uint64) uint64 { return term >> timelineShift }
 
-// OverrideTerm returns the first term of a later era. The step is random so that an override does
+// OverrideTerm returns the first term of a later timeline. The step is random so that an override does
 // not repeat the terms of an earlier one that the trusted disks have forgotten.
-func OverrideTerm(term, random uint64) uint64 { return (Era(term) + 1 + random%4096) << eraShift }
+func OverrideTerm(term, random uint64) uint64 {
+	return (Timeline(term) + 1 + random%4096) << timelineShift
+}

@@ -33,10 +33,10 @@ func TestAMarkerVouchesOnlyForItsOwnWriteAndTheNext(t *testing.T) {
 func TestACopyFallsBackAndFailsWhenItsDonorChanges(t *testing.T) {
 	last, commit := Position{Index: 9, Term: 2}, Position{Index: 5, Term: 1}
 	c := NewCopy(Proof{Donor: 2, Target: Position{Index: 30, Term: 3}}, last, commit, 7)
-	loan, state := &wire.Loan{Ticket: 1, Index: 18}, Position{Index: 20, Term: 3}
+	offer, state := &wire.SnapshotOffer{Ticket: 1, Index: 18}, Position{Index: 20, Term: 3}
 	for _, want := range []Position{last, commit} {
 		request := c.Request()
-		lacking := &wire.Fetched{Id: request.GetId(), Loan: loan}
+		lacking := &wire.Fetched{Id: request.GetId(), Offer: offer}
 		if PositionOf(request.GetAfter()) != want || !c.Expects(2, lacking) || c.Expects(3, lacking) || !c.Add(lacking) {
 			t.Fatalf("the copy did not try from %v", want)
 		}
@@ -44,7 +44,7 @@ func TestACopyFallsBackAndFailsWhenItsDonorChanges(t *testing.T) {
 			t.Fatal("a repeated answer is expected again")
 		}
 	}
-	if c.Loan != loan || c.Done() {
+	if c.Offer != offer || c.Done() {
 		t.Fatalf("the copy does not wait for the donor's state: %+v", c)
 	}
 	if c.StartFrom(state); !c.Whole || c.End() != state || c.Done() {

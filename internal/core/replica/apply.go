@@ -23,8 +23,8 @@ type applier struct {
 	index uint64
 	// booted is the commit index that the disk held at boot.
 	booted uint64
-	// era is that of the last override entry applied.
-	era uint64
+	// timeline is that of the last override entry applied.
+	timeline uint64
 	// leading is the term given to Lead, until Follow.
 	leading uint64
 	// overriding is the last term in which this member proposed an override entry.
@@ -84,16 +84,16 @@ func (r *Replica) Apply() bool {
 		r.takeLead()
 	}
 	r.saveSnapshotIfDue()
-	lending := r.lend()
+	donating := r.donate()
 	// A group of one confirms at once, and no later event would bring the driver back for it.
 	r.askForReads()
-	if a.era == recovery.Era(r.log.term) {
+	if a.timeline == recovery.Timeline(r.log.term) {
 		r.reads.finish(a.index)
 	} else {
 		// The state may have lost changes, and does not say so yet.
 		r.reads.finish(0)
 	}
-	return lending || a.index < r.log.commit
+	return donating || a.index < r.log.commit
 }
 
 func (r *Replica) applyNext() {
@@ -106,18 +106,18 @@ func (r *Replica) applyNext() {
 	switch data[0] {
 	case kindMachine:
 	case kindOverride:
-		r.applier.era = recovery.Era(entry.GetTerm())
+		r.applier.timeline = recovery.Timeline(entry.GetTerm())
 	default:
 		panic(fmt.Sprintf("replica: entry %d is of unknown kind %d; run the release that wrote it", entry.GetIndex(), data[0]))
 	}
 	r.machine.Apply(entry.GetTerm(), data[1:])
 }
 
-// takeLead lets the machine lead, once the log has an override entry for this term's era.
+// takeLead lets the machine lead, once the log has an override entry for this term's timeline.
 func (r *Replica) takeLead() {
 	a, term := &r.applier, r.log.term
 	switch {
-	case a.era == recovery.Era(term):
+	case a.timeline == recovery.Timeline(term):
 		a.leading = term
 		r.machine.Lead(term)
 	case a.overriding != term:

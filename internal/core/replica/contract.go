@@ -1,7 +1,7 @@
 // Package replica keeps one shard's log on a group of members, with etcd's Raft.
 //
 // A Replica is a step machine. One goroutine calls all its methods; it reads no clock and does no
-// I/O. The driver delivers events (Receive, Written, SnapshotSaved, SnapshotFetched, Lend, Tick), then
+// I/O. The driver delivers events (Receive, Written, SnapshotSaved, SnapshotFetched, Donate, Tick), then
 // calls Apply and Flush. Env is called only from Flush, and Machine only from New and Apply.
 package replica
 
@@ -93,7 +93,7 @@ type Env interface {
 	// SaveSnapshot writes a new, checksummed snapshot file, syncs it and its folder, and ends in
 	// Replica.SnapshotSaved. If it fails, the process must stop.
 	SaveSnapshot(file uint64, state io.WriterTo)
-	// FetchSnapshot has the driver of member from call Replica.Lend with the ticket. It copies that state to
+	// FetchSnapshot has the driver of member from call Replica.Donate with the ticket. It copies that state to
 	// a new local file, and verifies, syncs and decodes it. It always ends in Replica.SnapshotFetched: with no
 	// file left if the donor refuses or a few seconds pass without progress. It may end an earlier fetch so.
 	FetchSnapshot(from, ticket, file uint64)

@@ -314,14 +314,14 @@ func TestADeposedLeaderConfirmsNoReadOfALaterTerm(t *testing.T) {
 	w.reading = 0
 	w.run(100 * ms)
 	asker, term := w.follower(), old.machine.term
-	lives := old.replica.LivesOnTheWire()
+	generations := old.replica.GenerationsOnTheWire()
 	for _, c := range []struct {
 		term    uint64
 		answers int
 	}{{term, 1}, {term + 1, 0}} {
 		answers = 0
 		request := &wire.RaftMessage{Type: int32(pb.MsgReadIndex), Term: c.term, Entries: []*wire.LogEntry{{Data: []byte("12345678")}}}
-		old.replica.Receive(w.now, asker.id, &wire.ReplicaMessage{From: lives[asker.id-1], To: lives[old.id-1], Body: &wire.ReplicaMessage_Raft{Raft: request}})
+		old.replica.Receive(w.now, asker.id, &wire.ReplicaMessage{From: generations[asker.id-1], To: generations[old.id-1], Body: &wire.ReplicaMessage_Raft{Raft: request}})
 		old.step()
 		if answers != c.answers {
 			t.Errorf("in term %d, a request of term %d got %d answers without a round of heartbeats", term, c.term, answers)

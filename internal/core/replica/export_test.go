@@ -24,5 +24,5 @@ func (r *Replica) KeepOwnTermAndVote(disk *wire.DiskState) {
 	}
 }
 
-// LivesOnTheWire lets a test address a message to this replica.
-func (r *Replica) LivesOnTheWire() []*wire.Life { return r.lives }
+// GenerationsOnTheWire lets a test address a message to this replica.
+func (r *Replica) GenerationsOnTheWire() []*wire.Generation { return r.generations }

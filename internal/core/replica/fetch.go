@@ -46,7 +46,7 @@ func (r *Replica) hold(p *peer, index uint64) { p.held, p.heldAt = index, max(r.
 
 // receiveOffer handles a leader's MsgSnap, which Raft sees only once the file is here.
 func (r *Replica) receiveOffer(p *peer, m *wire.RaftMessage) {
-	if m.GetTerm() < r.log.term || m.GetLoan() == nil {
+	if m.GetTerm() < r.log.term || m.GetOffer() == nil {
 		return
 	}
 	// shared is the last entry that the leader is sure to have, or to have had.
@@ -62,14 +62,14 @@ func (r *Replica) receiveOffer(p *peer, m *wire.RaftMessage) {
 	// The leader may only have been out of date, as it is after this member's recovery.
 	// The reply to the probe then lets it go on from its log.
 	if shared.Index < m.GetIndex() && r.snapshots.fetch == nil {
-		r.fetchSnapshot(p, m.GetLoan())
+		r.fetchSnapshot(p, m.GetOffer())
 	}
 }
 
-func (r *Replica) fetchSnapshot(from *peer, loan *wire.Loan) {
+func (r *Replica) fetchSnapshot(from *peer, offer *wire.SnapshotOffer) {
 	file := r.newFile()
-	r.snapshots.fetch = &fetch{file: file, least: loan.GetIndex(), term: r.log.term}
-	r.chores = append(r.chores, func() { r.env.FetchSnapshot(from.id, loan.GetTicket(), file) })
+	r.snapshots.fetch = &fetch{file: file, least: offer.GetIndex(), term: r.log.term}
+	r.chores = append(r.chores, func() { r.env.FetchSnapshot(from.id, offer.GetTicket(), file) })
 	r.sendHolds()
 }
 
@@ -98,13 +98,13 @@ func (r *Replica) SnapshotFetched(_ time.Duration, file uint64, snapshot *wire.S
 }
 
 // offerFetchedToRaft presents an arrived snapshot as coming from the current leader. It holds only
-// committed entries, so any leader of its era could have sent it, and an election wastes no copy.
+// committed entries, so any leader of its timeline could have sent it, and an election wastes no copy.
 func (r *Replica) offerFetchedToRaft() {
 	f := r.snapshots.fetch
 	if f == nil || f.snapshot == nil || r.election.leader == raft.None {
 		return
 	}
-	if !r.leads() && recovery.Era(f.term) == recovery.Era(r.log.term) {
+	if !r.leads() && recovery.Timeline(f.term) == recovery.Timeline(r.log.term) {
 		m := r.fromLeader(pb.MsgSnap, r.election.leader, r.log.term)
 		m.Snapshot = r.log.describe(f.snapshot)
 		r.step(m)

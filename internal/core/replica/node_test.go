@@ -240,7 +240,7 @@ func (n *node) FetchSnapshot(from, ticket, file uint64) {
 	took := w.about(w.snapshotTime)
 	w.after(took/2, func() {
 		donor.deliver(func() {
-			donor.replica.Lend(w.now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) { snapshot, state = at, frozen })
+			donor.replica.Donate(w.now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) { snapshot, state = at, frozen })
 		})
 	})
 	n.onDisk(took+w.fetchTime, func() {

@@ -16,7 +16,7 @@ import (
 // replica that is not waiting, and fails if those disks are too few. It covers the other members
 // that have replied and are waiting too.
 //
-// It moves the term into a new era. No leader of that era lets its machine lead before an override
+// It moves the term into a new timeline. No leader of that timeline lets its machine lead before an override
 // entry is in the log, and no follower goes on before checking that what it applied is still there.
 func (r *Replica) Override(_ time.Duration) error {
 	if donor, err := r.OverrideDonor(); donor == 0 {
@@ -27,7 +27,7 @@ func (r *Replica) Override(_ time.Duration) error {
 	r.disk.dirty = true
 	for _, p := range r.peers {
 		if !slices.Contains(r.census.Missing(), p.id) {
-			p.trusted = r.lives[p.place]
+			p.trusted = r.generations[p.place]
 		}
 	}
 	r.copyIfProven()
@@ -57,7 +57,7 @@ func (r *Replica) Unapplied() (entries [][]byte) {
 	return entries
 }
 
-// alignment checks this member's last committed entry against a leader of a later era.
+// alignment checks this member's last committed entry against a leader of a later timeline.
 // Raft takes committed entries on trust, and an override may have lost some.
 type alignment struct {
 	// The question last asked, at tick askedAt, of the leader of term.
@@ -70,7 +70,7 @@ type alignment struct {
 // aligned reports whether Raft may hear from the leader of a term. If not, it asks the question.
 func (r *Replica) aligned(leader *peer, term uint64) bool {
 	a, commit := &r.alignment, r.log.at(r.log.commit)
-	if recovery.Era(commit.Term) == recovery.Era(term) || commit.Index == 0 || r.log.last().Term == term || a.confirmed == term {
+	if recovery.Timeline(commit.Term) == recovery.Timeline(term) || commit.Index == 0 || r.log.last().Term == term || a.confirmed == term {
 		return true
 	}
 	if a.term != term || a.commit != commit {

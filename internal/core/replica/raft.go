@@ -184,7 +184,7 @@ func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
 		out.Term = r.log.term // Raft leaves it out. See receiveRead.
 	}
 	if m.GetType() == pb.MsgSnap {
-		out.Snapshot, out.Loan, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.loan(), r.log.base.Index
+		out.Snapshot, out.Offer, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.offer(), r.log.base.Index
 		r.peer(m.GetTo()).offeredAt = r.ticks
 	}
 	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: out}}

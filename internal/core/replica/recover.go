@@ -20,43 +20,43 @@ type copying struct {
 	askedAt, heardAt, wait uint64
 }
 
-// Lives returns the random name of each member's latest life, as far as this replica knows.
-func (r *Replica) Lives() []uint64 {
-	nonces := make([]uint64, len(r.lives))
-	for i, life := range r.lives {
-		nonces[i] = life.GetNonce()
+// Generations returns the random name of each member's latest generation, as far as this replica knows.
+func (r *Replica) Generations() []uint64 {
+	nonces := make([]uint64, len(r.generations))
+	for i, generation := range r.generations {
+		nonces[i] = generation.GetNonce()
 	}
 	return nonces
 }
 
-// admit reports whether a message is between the latest lives of its two members.
+// admit reports whether a message is between the latest generations of its two members.
 func (r *Replica) admit(p *peer, m *wire.ReplicaMessage) bool {
 	r.learn(p, m.GetFrom())
-	if r.lives.Learn(r.self, m.GetTo()) {
+	if r.generations.Learn(r.self, m.GetTo()) {
 		// Someone has recovered in this member's name since its disk was written.
 		r.beginRecovery()
 		return false
 	}
-	current := recovery.CompareLives(m.GetFrom(), r.lives[p.place]) == 0 &&
-		(m.GetHello() != nil || recovery.CompareLives(m.GetTo(), r.lives[r.self]) == 0)
+	current := recovery.CompareGenerations(m.GetFrom(), r.generations[p.place]) == 0 &&
+		(m.GetHello() != nil || recovery.CompareGenerations(m.GetTo(), r.generations[r.self]) == 0)
 	if !current && m.GetBody() != nil {
 		r.sendSynced(p, &wire.ReplicaMessage{})
 	}
 	return current
 }
 
-func (r *Replica) learn(p *peer, life *wire.Life) {
-	if r.lives.Learn(p.place, life) {
+func (r *Replica) learn(p *peer, generation *wire.Generation) {
+	if r.generations.Learn(p.place, generation) {
 		r.disk.dirty, p.barrier, p.owed = true, position{}, false
 	}
 }
 
-// beginRecovery starts a new life. Its first write removes the sync marker, before anyone hears of it.
+// beginRecovery starts a new generation. Its first write removes the sync marker, before anyone hears of it.
 func (r *Replica) beginRecovery() {
 	r.stopRaft()
 	r.dropFetch()
 	r.copying = nil
-	r.lives.Begin(r.self, r.random.Uint64())
+	r.generations.Begin(r.self, r.random.Uint64())
 	r.disk.dirty = true
 	r.census = recovery.NewCensus(r.cfg.ID, r.cfg.Members, r.standing())
 	r.sendHellos()
@@ -64,7 +64,7 @@ func (r *Replica) beginRecovery() {
 }
 
 func (r *Replica) standing() *wire.Standing {
-	return &wire.Standing{Term: r.log.term, Last: r.log.last().Wire(), Origin: r.origin, Lives: slices.Clone(r.lives)}
+	return &wire.Standing{Term: r.log.term, Last: r.log.last().Wire(), Origin: r.origin, Generations: slices.Clone(r.generations)}
 }
 
 func (r *Replica) sendHellos() {
@@ -79,7 +79,7 @@ func (r *Replica) tickRecovery() {
 		if r.census != nil && r.ticks%resendTicks == 0 {
 			r.sendHellos()
 		}
-	case c.Loan != nil: // The fetch has its own patience.
+	case c.Offer != nil: // The fetch has its own patience.
 	case r.ticks-c.heardAt >= donorTicks:
 		r.abandonCopy()
 	case r.ticks-c.askedAt >= c.wait:
@@ -107,18 +107,18 @@ func (r *Replica) answerHellos() {
 		if p.barrier.Term == r.log.term && p.barrier.Index != 0 && p.barrier.Index <= r.log.commit {
 			s.Barrier = p.barrier.Wire()
 		}
-		s.Override = p.trusted != nil && recovery.CompareLives(p.trusted, r.lives[p.place]) == 0
+		s.Override = p.trusted != nil && recovery.CompareGenerations(p.trusted, r.generations[p.place]) == 0
 		r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Standing{Standing: s}})
 	}
 }
 
 func (r *Replica) receiveStanding(from *peer, s *wire.Standing) {
-	if r.census == nil || len(s.GetLives()) != len(r.lives) {
+	if r.census == nil || len(s.GetGenerations()) != len(r.generations) {
 		return
 	}
 	// A lost disk has forgotten whom to refuse.
 	for _, p := range r.peers {
-		r.learn(p, s.GetLives()[p.place])
+		r.learn(p, s.GetGenerations()[p.place])
 	}
 	r.census.Record(from.id, s)
 	r.copyIfProven()
@@ -158,8 +158,8 @@ func (r *Replica) receiveFetch(p *peer, m *wire.Fetch) {
 		answer.Entries = entriesToWire(r.log.after(after.Index, maxMessageBytes))
 		r.hold(p, after.Index)
 	} else if r.log.snapshot != nil {
-		answer.Loan = r.loan()
-		r.hold(p, answer.GetLoan().GetIndex())
+		answer.Offer = r.offer()
+		r.hold(p, answer.GetOffer().GetIndex())
 	}
 	r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetched{Fetched: answer}})
 }
@@ -171,8 +171,8 @@ func (r *Replica) receiveFetched(p *peer, m *wire.Fetched) {
 	case !c.Expects(p.id, m):
 	case !c.Add(m):
 		r.abandonCopy()
-	case c.Loan != nil:
-		r.fetchSnapshot(p, c.Loan)
+	case c.Offer != nil:
+		r.fetchSnapshot(p, c.Offer)
 	default:
 		r.continueCopy()
 	}

@@ -22,11 +22,11 @@ type Replica struct {
 	random  *rand.Rand
 	ticks   uint64
 
-	// peers are the other members, by rising id. self is this member's place in lives.
-	peers  []*peer
-	self   int
-	lives  recovery.Lives
-	origin wire.Origin
+	// peers are the other members, by rising id. self is this member's place in generations.
+	peers       []*peer
+	self        int
+	generations recovery.Generations
+	origin      wire.Origin
 
 	log  memoryLog
 	disk disk
@@ -55,9 +55,9 @@ type peer struct {
 	owed bool
 	// replaying is from the peer's latest message.
 	replaying bool
-	// trusted is the peer's life that this member's override covered.
-	trusted *wire.Life
-	// barrier was proposed after a Hello from the peer's latest life.
+	// trusted is the peer's generation that this member's override covered.
+	trusted *wire.Generation
+	// barrier was proposed after a Hello from the peer's latest generation.
 	barrier position
 	// The peer asked at tick heldAt that the entries after held be kept.
 	held, heldAt uint64
@@ -82,10 +82,10 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	state := boot.State
 	r := &Replica{
 		cfg: cfg, env: env, machine: m,
-		random: rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
-		lives:  recovery.NewLives(len(cfg.Members), state.GetLives()),
-		origin: state.GetOrigin(),
-		log:    memoryLog{members: cfg.Members, term: state.GetTerm(), vote: state.GetVote()},
+		random:      rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
+		generations: recovery.NewGenerations(len(cfg.Members), state.GetGenerations()),
+		origin:      state.GetOrigin(),
+		log:         memoryLog{members: cfg.Members, term: state.GetTerm(), vote: state.GetVote()},
 	}
 	for place, id := range slices.Sorted(slices.Values(cfg.Members)) {
 		if id == cfg.ID {
@@ -99,7 +99,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.log.commit = max(r.log.commit, state.GetCommit())
 	r.log.handed = r.log.last().Index
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
-	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, era: r.log.snapshot.GetEra()}
+	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetTimeline()}
 	r.reads.batch = r.random.Uint64()
 	if r.log.snapshot != nil {
 		m.Restore(boot.Snapshot)
@@ -212,9 +212,9 @@ func (r *Replica) peer(id uint64) *peer {
 	return nil
 }
 
-// address binds a message to the two lives as they are now, however long it then waits for the disk.
+// address binds a message to the two generations as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
-	m.From, m.To, m.Replaying = r.lives[r.self], r.lives[p.place], r.replaying(r.log.last().Index)
+	m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
 	return envelope{to: p.id, message: m}
 }
 

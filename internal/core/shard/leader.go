@@ -197,7 +197,7 @@ func (l *leader) appendLives(requests []request) []request {
 		return requests
 	}
 	l.checkedLives = true
-	if lives := l.replica.Lives(); !l.catalog.KnowsLives(lives) {
+	if lives := l.replica.Generations(); !l.catalog.KnowsLives(lives) {
 		op := &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: lives}}
 		return append(requests, request{command: &wire.Command{Op: op}})
 	}

@@ -22,7 +22,7 @@ const (
 	joinTimeout = identifyTimeout + time.Second
 )
 
-// CopySnapshot streams the state that a member lends to consume, over a connection of its own.
+// CopySnapshot streams the state that a member donates to consume, over a connection of its own.
 func (t *Transport) CopySnapshot(ctx context.Context, from uint64, request *wire.CopySnapshotRequest, consume func(*wire.Snapshot, io.Reader) error) error {
 	p := t.peer(from)
 	if p == nil {
@@ -81,9 +81,9 @@ func (s *Service) CopySnapshot(request *wire.CopySnapshotRequest, stream wire.Pe
 	if _, err := s.check(stream.Context(), request.Greeting); err != nil {
 		return err
 	}
-	snapshot, write, err := s.receiver.Lend(stream.Context(), request)
+	snapshot, write, err := s.receiver.Donate(stream.Context(), request)
 	if err != nil {
-		return status.Errorf(codes.Unavailable, "the donor cannot lend its state: %v", err)
+		return status.Errorf(codes.Unavailable, "the donor cannot send its state: %v", err)
 	}
 	if err := stream.Send(&wire.Chunk{Snapshot: snapshot}); err != nil {
 		return err

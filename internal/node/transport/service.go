@@ -18,8 +18,8 @@ type Receiver interface {
 	Transport() *Transport
 	// Deliver must not block.
 	Deliver(from uint64, parcel *wire.Parcel)
-	// Lend freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
-	Lend(ctx context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error)
+	// Donate freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
+	Donate(ctx context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error)
 	// Founded reports whether init is known to have reached a member.
 	Founded(member uint64) bool
 }

@@ -45,7 +45,7 @@ func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	}
 }
 
-func (f *far) Lend(_ context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error) {
+func (f *far) Donate(_ context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error) {
 	if request.Ticket != 1 {
 		return nil, nil, errors.New("no such ticket")
 	}

@@ -144,11 +144,11 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		h.shard.Replica().SnapshotFetched(h.clock(), file, snapshot, state)
 		h.wake(&h.loop)
 	}
-	type lent struct {
+	type donated struct {
 		snapshot *wire.Snapshot
 		state    io.WriterTo
 	}
-	reply := once(h.process, timing.CopyPatience, func(l *lent) {
+	reply := once(h.process, timing.CopyPatience, func(l *donated) {
 		if l == nil || l.state == nil || !h.connected(from, h.node.id) || h.net.storms > 0 && h.oneIn(3) {
 			h.reach("snapshot copy failed")
 			h.after(h.between(0, 500*ms), func() { finish(nil, nil) })
@@ -176,7 +176,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		}
 		donor := s.hosts[h.group.id]
 		donor.after(0, func() {
-			donor.shard.Replica().Lend(donor.clock(), ticket, func(snapshot *wire.Snapshot, state io.WriterTo) { reply(&lent{snapshot, state}) })
+			donor.shard.Replica().Donate(donor.clock(), ticket, func(snapshot *wire.Snapshot, state io.WriterTo) { reply(&donated{snapshot, state}) })
 			donor.wake(&donor.loop)
 		})
 	})
