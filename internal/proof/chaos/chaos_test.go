@@ -132,7 +132,7 @@ func TestBadFlagsNameTheirCause(t *testing.T) {
 
 func TestALeaseLostByAWorkerThatRanIsAViolation(t *testing.T) {
 	late := func(fault *check.Event) int {
-		s, token := newSurvey(), &tampv1.Token{Counter: 1}
+		s, token := newSurvey(check.New()), &tampv1.Token{Counter: 1}
 		s.addExchange("worker1", span{1, 2}, nil, &tampv1.Answer{Lease: &tampv1.Lease{Token: token, Job: &tampv1.Job{}}})
 		renew := &tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}}
 		s.addExchange("worker1", span{8, 9}, renew, &tampv1.Answer{Verdict: &tampv1.Verdict{Kind: tampv1.VerdictKind_VERDICT_KIND_LATE}})

@@ -91,7 +91,8 @@ func judge(c config) (*report, error) {
 		TimeBounds: !c.safetyOnly && (!f.External || c.periods != ""),
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),
 	}
-	checker, seen := check.New(), newSurvey()
+	checker := check.New()
+	seen := newSurvey(checker)
 	add := func(e *check.Event) {
 		checker.Add(e)
 		seen.add(e)

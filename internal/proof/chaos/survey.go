@@ -28,13 +28,8 @@ type survey struct {
 	attempts map[token]*attempt
 	listings []span
 	verdicts map[string]int
-	// badMerges holds the merges of which a part failed.
-	badMerges map[mergeID]bool
-}
-
-type mergeID struct {
-	table string
-	id    uint64
+	// mayHaveBeenEnded is the checker's word on whether others than its worker may have ended a lease by some time.
+	mayHaveBeenEnded func(*tampv1.Token, time.Duration) bool
 }
 
 type token struct {
@@ -55,9 +50,7 @@ type period struct {
 
 type attempt struct {
 	token
-	worker, table string
-	// merge is 0 unless the job is a part of one.
-	merge uint64
+	worker string
 	// granted is a little before the worker read the grant.
 	granted time.Duration
 	// commit runs from the result's first send to its first verdict. It is zero if there was none.
@@ -68,8 +61,8 @@ type attempt struct {
 	lostEvent int
 }
 
-func newSurvey() *survey {
-	return &survey{attempts: map[token]*attempt{}, verdicts: map[string]int{}, badMerges: map[mergeID]bool{}}
+func newSurvey(checker *check.Checker) *survey {
+	return &survey{attempts: map[token]*attempt{}, verdicts: map[string]int{}, mayHaveBeenEnded: checker.MayHaveBeenEnded}
 }
 
 func (s *survey) add(e *check.Event) {
@@ -89,7 +82,7 @@ func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *
 	t := cmp.Or(answer.GetLease().GetToken(), call.GetCommit().GetToken(), call.GetRenew().GetToken(), call.GetRelease().GetToken())
 	key, verdict := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}, answer.GetVerdict().GetKind()
 	if answer.GetLease().GetJob() != nil {
-		s.attempts[key] = &attempt{token: key, worker: client, merge: answer.GetLease().GetJob().GetMerge(), table: answer.GetLease().GetTable().GetName(), granted: max(at.from, at.to-wakeUp)}
+		s.attempts[key] = &attempt{token: key, worker: client, granted: max(at.from, at.to-wakeUp)}
 	}
 	if call.GetCommit() != nil && answer.GetVerdict() != nil {
 		s.verdicts[strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_KIND_"))]++
@@ -97,9 +90,6 @@ func (s *survey) addExchange(client string, at span, call *tampv1.Call, answer *
 	a := s.attempts[key]
 	if a == nil {
 		return
-	}
-	if cause := call.GetRelease().GetCause(); a.merge != 0 && (cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT || cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED) {
-		s.badMerges[mergeID{a.table, a.merge}] = true
 	}
 	a.released = a.released || call.GetRelease() != nil && a.lost == 0
 	if call.GetCommit() != nil && answer != nil && a.commit.to == 0 {
@@ -127,10 +117,9 @@ func (s *survey) faultedItself(a *attempt) bool {
 	})
 }
 
-// endedByOthers reports whether an operator may have ended an attempt's job, or a quarantined part its merge. The
-// checker knows when that can be.
+// endedByOthers reports whether an operator may have ended a lost attempt's job, or a quarantine its merge.
 func (s *survey) endedByOthers(a *attempt) bool {
-	return isOf(a.table, retainedTable, curatedTable, droppedTable) || s.badMerges[mergeID{a.table, a.merge}]
+	return s.mayHaveBeenEnded(&tampv1.Token{Incarnation: a.incarnation, Shard: a.shard, Counter: a.counter}, a.lost)
 }
 
 // healthyLeasesLost holds promise 7 to what only the lab knows: that its workers renew unless it stops them.

@@ -86,7 +86,8 @@ type Checker struct {
 	removals    []removal
 	inventories []inventory
 	faults      []fault
-	jumps       []stamp
+	jumps       []fault
+	throttled   timeline
 	idle        []idlePoll
 	imports     []*lease
 	blocks      []*lease

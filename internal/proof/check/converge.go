@@ -27,8 +27,8 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) 
 	smallest := ^uint64(0)
 	for _, r := range runs {
 		size := totalOf(r.files).bytes
-		// Nothing merges a run of this size but a worker that honours cuts, or an imported one but an operator.
-		if size >= cmp.Or(policy.GetFullRunBytes(), defaultFullRunBytes) && (!cutting || t.imported) {
+		// Nothing merges a run of this size but a worker that honours cuts, or an imported one of an append-only table but an operator.
+		if size >= t.fullRunBytes() && (!cutting || t.imported && !t.newestWins()) {
 			return
 		}
 		bytes, smallest = bytes+size, min(smallest, size)

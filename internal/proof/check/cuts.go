@@ -67,30 +67,6 @@ func (c *Checker) firstCut(t *table, f *file, existsFrom time.Duration) (first *
 	return first
 }
 
-// inputsTakenFrom is when an operator first asked for something that ends an attempt's job.
-func (c *Checker) inputsTakenFrom(l *lease) time.Duration {
-	from := never
-	for _, input := range l.inputs {
-		if k := c.firstCut(l.table, input, l.granted.sent); k != nil {
-			from = min(from, k.sent)
-		}
-		from = min(from, l.table.swappedFrom(input, l.granted.sent))
-		if input.object.replacement != nil && !l.replacement {
-			from = min(from, input.object.replacement.sent)
-		}
-	}
-	// The removal of a file is noted in its cell's newest run, which ends any job that holds that run.
-	for _, k := range l.table.cuts {
-		if k.cells != nil || len(l.inputs) == 0 || !c.possible(k) || k.acknowledged.received < l.granted.sent {
-			continue
-		}
-		if f := c.object(k.request.GetRemove().GetPath()).file; f == nil || f.cellOrDeclared() == l.inputRuns[0].cell {
-			from = min(from, k.sent)
-		}
-	}
-	return from
-}
-
 // assumeCut takes a file away if a cut can have. A cell goes whole, so its older files must go too.
 func (p *replay) assumeCut(f *file) bool {
 	if f.cut == nil || f.cut.sent > p.by.received || !f.live {

@@ -51,8 +51,10 @@ type lease struct {
 	job               uint64
 	attempt           uint32
 	mayDropTombstones bool
-	// merge is the id of the merge that the job is a part of, or 0.
-	merge   uint64
+	worker            string
+	// merge is the one that the job is a part of, or nil.
+	merge   *merge
+	mergeID uint64
 	hasCuts bool
 	// inputs holds the files of inputRuns.
 	inputRuns []shownRun
@@ -90,10 +92,12 @@ type use struct {
 	result *result
 	// A release has failed unless its holder handed the lease back.
 	release, failed bool
-	progress        uint64
-	verdict         tampv1.VerdictKind
-	version         uint64
-	refusal         *tampv1.Refusal
+	// badPath is the input that a release blames.
+	badPath  string
+	progress uint64
+	verdict  tampv1.VerdictKind
+	version  uint64
+	refusal  *tampv1.Refusal
 }
 
 func (u use) saysCommitted() bool { return u.verdict == committed || u.verdict == alreadyCommitted }
@@ -179,7 +183,7 @@ func (c *Checker) resolveLife(l *lease) {
 		l.givenUp = min(l.givenUp, l.table.dropSent)
 	}
 	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
-		l.givenUp = min(l.givenUp, cancelled)
+		l.givenUp = min(l.givenUp, cancelled.sent)
 	}
 	l.expiry = c.sooner(deadline{l.lastOpen.sent, l.duration}, limit)
 	if l.block != nil {

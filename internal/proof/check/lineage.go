@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/tidwall/btree"
 )
@@ -31,8 +30,8 @@ type cell struct {
 	folded   int
 	recount  bool
 	rows     contents
-	// dividedFrom is for mayBeDivided, and 0 until that has been asked.
-	dividedFrom time.Duration
+	// past is nil until a job of the cell is timed.
+	past *cellPast
 }
 
 // An arrival is an ingested run.

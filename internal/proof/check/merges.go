@@ -8,57 +8,38 @@ import (
 
 const defaultFullRunBytes = 1 << 30
 
+// A merge is what the history shows of one that is done in parts.
+type merge struct {
+	// attempts are those at its parts, and began is when the first of them was granted.
+	attempts []*lease
+	began    time.Duration
+	// givenUp is when a cancel or a quarantine of one of its parts may first have ended it, by that part's job.
+	givenUp map[uint64]time.Duration
+}
+
+// joinMerge notes an attempt at a part of the merge with this id.
+func (l *lease) joinMerge(id uint64) {
+	m := l.table.merges[id]
+	if m == nil {
+		m = &merge{began: never}
+		l.table.merges[id] = m
+	}
+	l.merge, l.mergeID = m, id
+	m.attempts, m.began = append(m.attempts, l), min(m.began, l.granted.received)
+}
+
 // isPart reports whether an attempt's job is one of several that make up a merge. Its inputs may be parts of runs.
-func (l *lease) isPart() bool { return l.merge != 0 }
+func (l *lease) isPart() bool { return l.merge != nil }
+
+func (t *table) fullRunBytes() uint64 {
+	return cmp.Or(t.spec.GetPolicy().GetFullRunBytes(), defaultFullRunBytes)
+}
 
 // mayNeedCuts reports whether a job may have had to wait for a worker that honours cut keys.
 func (l *lease) mayNeedCuts() bool {
-	full := cmp.Or(l.table.spec.GetPolicy().GetFullRunBytes(), defaultFullRunBytes)
+	full := l.table.fullRunBytes()
 	return l.hasCuts || l.isPart() || slices.ContainsFunc(l.inputRuns, func(r shownRun) bool { return totalOf(r.files).bytes >= full })
 }
 
-// resolveJobs works out from when each job may have been ended by an operator, and each part by whatever gives its
-// whole merge up. It needs to know what every result may have committed.
-func (c *Checker) resolveJobs() {
-	for _, l := range c.leaseOrder {
-		if l.kind == attempt {
-			l.givenUp = min(l.givenUp, c.inputsTakenFrom(l))
-		}
-		if !l.isPart() {
-			continue
-		}
-		for _, other := range l.table.attempts[l.inputRuns[0].cell] {
-			if other.merge == l.merge && other.job != l.job {
-				l.givenUp = min(l.givenUp, c.mayEndMergeFrom(other))
-			}
-		}
-		for _, k := range l.table.cuts {
-			if k.cells == nil && c.possible(k) && l.granted.sent <= k.acknowledged.received {
-				l.givenUp = min(l.givenUp, k.sent)
-			}
-		}
-		// A job that no worker is known to have got may have been a part too.
-		for job, sent := range l.name.cancels {
-			if !l.table.granted[job] && job != 0 {
-				l.givenUp = min(l.givenUp, sent)
-			}
-		}
-	}
-}
-
-// mayEndMergeFrom is when a part may first have been cancelled or quarantined, or never.
-func (c *Checker) mayEndMergeFrom(part *lease) time.Duration {
-	from := never
-	if sent, ok := part.name.cancels[part.job]; ok {
-		from = sent
-	}
-	for _, u := range part.uses {
-		if u.failed {
-			from = min(from, u.sent)
-		}
-	}
-	if !part.certain && part.attempt > 1 {
-		from = min(from, c.earliest(part.expiry))
-	}
-	return from
-}
+// highestInput returns the position of a job's newest input.
+func (l *lease) highestInput() uint64 { return l.inputRuns[len(l.inputRuns)-1].position }

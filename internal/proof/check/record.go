@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"path"
 	"strconv"
 	"time"
@@ -11,11 +10,14 @@ import (
 
 // A name is what is known of a table's name, which tables may hold one after another.
 type name struct {
-	tables  []*table
-	pins    []*lease
-	cancels map[uint64]time.Duration
+	tables []*table
+	pins   []*lease
+	// cancels has, by job, when a cancel was first sent and when one was first answered.
+	cancels map[uint64]stamp
 	// altered is when a change other than the removal of a file was first asked for.
-	altered    time.Duration
+	altered time.Duration
+	// replanned is when a change of policy or an import was.
+	replanned  time.Duration
 	operations []operation
 }
 
@@ -43,12 +45,15 @@ type table struct {
 	attempts map[*cellKey][]*lease
 	// granted holds the ids of their jobs.
 	granted  map[uint64]bool
+	merges   map[uint64]*merge
 	imported bool
 
 	// The model, as far as the table has been replayed, and the latest listing that had no filter.
 	cells     map[*cellKey]*cell
 	cellOrder []*cell
 	lastWhole *read
+	// overfull is nil until a job of the table is timed.
+	overfull *timeline
 }
 
 type step struct {
@@ -93,9 +98,10 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Inventory:
 		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths(), what.Inventory.GetSettled(), what.Inventory.GetCutting()})
 	case *Event_Fault:
-		c.faults = append(c.faults, fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard})
-		if what.Fault.GetJumpNs() > 0 {
-			c.jumps = append(c.jumps, at)
+		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard}
+		c.faults = append(c.faults, f)
+		if f.jump > 0 {
+			c.jumps = append(c.jumps, f)
 		}
 		if what.Fault.GetEffect() == Effect_EFFECT_OVERRIDE {
 			c.overridden = min(c.overridden, at.sent)
@@ -118,11 +124,15 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 	case *tampv1.Call_Poll:
 		c.addPoll(at, request.Poll, answer)
 		c.addGrant(at, attempt, answer.GetLease().GetTable().GetName(), answer)
+		if token := answer.GetLease().GetToken(); token != nil {
+			c.lease(token).worker = request.Poll.GetWorker()
+		}
 	case *tampv1.Call_Renew:
 		use.progress = request.Renew.GetProgress()
 		c.lease(request.Renew.GetToken()).add(use)
 	case *tampv1.Call_Release:
 		use.release, use.failed = true, request.Release.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK
+		use.badPath = request.Release.GetBadPath()
 		c.lease(request.Release.GetToken()).add(use)
 	case *tampv1.Call_Commit:
 		l := c.lease(request.Commit.GetToken())
@@ -171,7 +181,10 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
 	l.table.granted[l.job] = true
-	l.merge, l.hasCuts = job.GetMerge(), len(job.GetCutKeys()) > 0
+	l.hasCuts = len(job.GetCutKeys()) > 0
+	if job.GetMerge() != 0 {
+		l.joinMerge(job.GetMerge())
+	}
 	for _, input := range job.GetInputs() {
 		l.take(c.seeRun(at, input, !l.isPart()))
 	}
@@ -206,13 +219,7 @@ func (c *Checker) addRead(at stamp, e *Read) {
 
 func (c *Checker) addAdmin(at stamp, e *Admin) {
 	c.noteClosings(at, e)
-	if table := cmp.Or(e.GetAlter().GetTable(), e.GetImport().GetTable(), e.GetCancel().GetTable(), e.GetSubmit().GetTable()); table != "" {
-		op := operation{stamp: at}
-		if removal := e.GetAlter().GetRemove(); removal != nil {
-			op.removed = c.object(removal.GetPath())
-		}
-		c.name(table).operations = append(c.name(table).operations, op)
-	}
+	c.addOperation(at, e)
 	switch request := e.GetRequest().(type) {
 	case *Admin_Create:
 		if e.GetTable() != nil {
@@ -235,16 +242,17 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 		c.addRelease(at, request.Release)
 	case *Admin_Cancel:
 		cancels := c.name(request.Cancel.GetTable()).cancels
-		if first, ok := cancels[request.Cancel.GetJob()]; !ok || at.sent < first {
-			cancels[request.Cancel.GetJob()] = at.sent
+		if other, ok := cancels[request.Cancel.GetJob()]; ok {
+			at.sent, at.received = min(at.sent, other.sent), min(at.received, other.received)
 		}
+		cancels[request.Cancel.GetJob()] = at
 	}
 }
 
 func (c *Checker) name(text string) *name {
 	n := c.names[text]
 	if n == nil {
-		n = &name{cancels: map[uint64]time.Duration{}, altered: never}
+		n = &name{cancels: map[uint64]stamp{}, altered: never, replanned: never}
 		c.names[text] = n
 	}
 	return n
@@ -256,6 +264,7 @@ func (c *Checker) table(id uint64) *table {
 		t = &table{
 			id: id, dropSent: never, respecified: never, importBegan: never, importEnded: never, seen: stamp{received: never}, dropped: stamp{received: never},
 			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{}, attempts: map[*cellKey][]*lease{}, cells: map[*cellKey]*cell{}, granted: map[uint64]bool{},
+			merges: map[uint64]*merge{},
 		}
 		c.tables[id] = t
 		c.tableOrder = append(c.tableOrder, t)

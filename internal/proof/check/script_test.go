@@ -255,6 +255,28 @@ func (s *script) dropCells(cells *tampv1.Cells) {
 	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{&tampv1.AlterTableRequest{Table: "t", Id: s.id, Drop: cells}}, Table: &tampv1.Table{Id: s.id}}})
 }
 
+func (s *script) removeFile(r *tampv1.Run) {
+	s.version++
+	s.alter(&tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: pathOf(r)}})
+}
+
+func (s *script) alter(request *tampv1.AlterTableRequest) {
+	request.Table, request.Id = "t", s.id
+	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{request}, Table: &tampv1.Table{Id: s.id}}})
+}
+
+// fail has a worker take an attempt at a part of merge 1, and fail it. It blames the input if the cause says so.
+func (s *script) fail(worker string, attempt uint32, cause tampv1.ReleaseCause, input *tampv1.Run) {
+	poll := pollCall()
+	poll.GetPoll().Worker = worker
+	l := s.grant(poll, &tampv1.Job{Id: 100, Attempt: attempt, Merge: 1, Inputs: []*tampv1.Run{input}})
+	release := &tampv1.ReleaseRequest{Token: l.GetToken(), Cause: cause}
+	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT {
+		release.BadPath = pathOf(input)
+	}
+	s.answer(&tampv1.Call{Request: &tampv1.Call_Release{Release: release}}, late)
+}
+
 // mergeAfterRemoval lets three runs wait beside an idle slot, removes one, waits some more, and merges the others.
 func (s *script) mergeAfterRemoval(which int, wait time.Duration) {
 	runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
@@ -265,9 +287,7 @@ func (s *script) mergeAfterRemoval(which int, wait time.Duration) {
 	s.list(runs...)
 	s.now -= 3 * s.callTime // The slot was idle before the second run came.
 	idle(1100 * time.Millisecond)
-	s.version++
-	request := &tampv1.AlterTableRequest{Table: "t", Id: s.id, Remove: &tampv1.FileRemoval{Path: pathOf(runs[which])}}
-	s.record(true, &Event_Admin{&Admin{Request: &Admin_Alter{request}, Table: &tampv1.Table{Id: s.id}}})
+	s.removeFile(runs[which])
 	idle(wait)
 	s.merge(slices.Delete(runs, which, which+1)...)
 }

@@ -11,8 +11,9 @@ type object struct {
 	contents *objectRows
 	// file is the one that may have committed the object.
 	file *file
-	// deleted is true if a delete was asked for. A store that crashes may bring the object back, as an orphan.
-	deleted bool
+	// deleted is the last request to delete it, and putAt is when it was last put.
+	deleted *stamp
+	putAt   time.Duration
 	// importer is set if Tamp did not name the object, and released once an operator may have let it go.
 	importer *lease
 	released *stamp
@@ -60,11 +61,16 @@ func (c *Checker) addObject(at stamp, e *Object) {
 	o := c.object(e.GetPath())
 	switch e.GetAccess() {
 	case Access_ACCESS_DELETE:
-		o.deleted = true
+		if o.deleted == nil || o.deleted.sent < at.sent {
+			o.deleted = &at
+		}
 		c.removals = append(c.removals, removal{at, o, at.sent, false})
 	case Access_ACCESS_MISSING:
 		c.removals = append(c.removals, removal{at, o, at.received, true})
 	case Access_ACCESS_PUT, Access_ACCESS_GET:
+		if e.GetAccess() == Access_ACCESS_PUT {
+			o.putAt = max(o.putAt, at.received)
+		}
 		if len(e.GetRows()) == 0 {
 			return
 		}
@@ -112,9 +118,7 @@ func (c *Checker) issuer(path string) *lease {
 
 func (c *Checker) checkStore() {
 	for _, r := range c.removals {
-		if r.inferred && slices.ContainsFunc(c.faults, func(f fault) bool {
-			return f.effect == Effect_EFFECT_STORE_LOSS && f.sent <= r.received && r.sent <= f.received
-		}) {
+		if r.inferred && c.duringStoreLoss(r.stamp) {
 			continue
 		}
 		c.verified("deletes")
@@ -124,6 +128,12 @@ func (c *Checker) checkStore() {
 		c.checkInventory(inv)
 		c.checkConverged(inv)
 	}
+}
+
+func (c *Checker) duringStoreLoss(request stamp) bool {
+	return slices.ContainsFunc(c.faults, func(f fault) bool {
+		return f.effect == Effect_EFFECT_STORE_LOSS && f.sent <= request.received && request.sent <= f.received
+	})
 }
 
 func (c *Checker) checkRemoval(r removal) {
@@ -180,7 +190,10 @@ func (c *Checker) checkInventory(inv inventory) {
 			continue
 		}
 		o := c.objects[path]
-		if orphan := o == nil || o.file == nil || !o.file.maker.certain || o.deleted; orphan && c.overriddenFrom(l) != never {
+		// An override leaves the orphans from before it to the operator. A deleted object becomes one, too, if it is
+		// put again, or if the store forgets the delete.
+		orphan := o == nil || !o.file.committed() || o.deleted != nil && (o.deleted.sent < o.putAt || c.duringStoreLoss(*o.deleted))
+		if orphan && c.overriddenFrom(l) != never {
 			continue
 		}
 		if o == nil || o.file == nil || o.file.replacedBy != nil || o.file.dropped || l.table.dropped.answered() {

@@ -49,8 +49,8 @@ type deadline struct{ from, after time.Duration }
 // on real time only when a leader's clock jumps.
 func (c *Checker) earliest(d deadline) time.Duration {
 	end := d.from + d.after - rounding
-	for _, f := range c.faults {
-		if f.jump > 0 && f.received >= d.from && f.sent <= d.from+d.after {
+	for _, f := range c.jumps {
+		if f.received >= d.from && f.sent <= d.from+d.after {
 			end -= f.jump
 		}
 	}
@@ -75,7 +75,7 @@ func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bo
 func (c *Checker) addPoll(at stamp, poll *tampv1.PollRequest, answer *tampv1.Answer) {
 	code := answer.GetRefusal().GetCode()
 	if code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
-		c.faults = append(c.faults, fault{stamp: at, effect: Effect_EFFECT_OVERLOAD})
+		c.throttled.add(at.sent, answerOf(at), nil)
 	}
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
 		c.idle = append(c.idle, idlePoll{at, poll.GetFormats(), poll.GetHonoursCuts()})
@@ -113,6 +113,7 @@ func (c *Checker) waitingRooms() map[ability]waitingRoom {
 
 func (c *Checker) checkTimeBounds() {
 	rooms := c.waitingRooms()
+	c.throttled.seal()
 	for _, l := range c.leaseOrder {
 		for _, u := range l.uses {
 			if u.failed && l.kind == attempt {
@@ -132,15 +133,17 @@ func (c *Checker) checkTimeBounds() {
 		if ready := c.readySince(l); ready.at < never {
 			c.checkStart(9, room, l, ready.cause, ready.at, l)
 		}
-		if heard, ok := l.abandonedAt(); ok {
+		// Later attempts may back off.
+		if l.attempt == 1 && l.result == nil {
+			heard := l.lastHeard()
 			c.checkStart(7, room, l, heard, heard.received+l.duration, l.successor())
 		}
 	}
 	c.checkCommitLatency()
 }
 
-// abandonedAt returns the last sign of life of a first attempt that ran out. Later ones may back off.
-func (l *lease) abandonedAt() (stamp, bool) {
+// lastHeard returns the last sign of life that a lease's holder can have given.
+func (l *lease) lastHeard() stamp {
 	heard := l.granted
 	for _, u := range l.uses {
 		switch {
@@ -150,7 +153,7 @@ func (l *lease) abandonedAt() (stamp, bool) {
 			heard = stamp{u.event, u.sent, u.sent + transit}
 		}
 	}
-	return heard, l.attempt == 1 && l.result == nil && l.givenUp == never
+	return heard
 }
 
 func (l *lease) successor() *lease {
@@ -172,8 +175,11 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		longer := due + startBound + failoverAllowance*time.Duration(c.count(l, cause.sent, bound, Effect_EFFECT_FAILOVER))
 		bound, grown = longer, longer > bound
 	}
-	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) ||
-		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound || promise == 7 && l.name.altered < bound {
+	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) ||
+		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound {
+		return
+	}
+	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) {
 		return
 	}
 	if c.mayBackOff(l.table, due, bound) {
@@ -203,6 +209,13 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		}
 		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "job %d of %v was due at %v, and had not started by %v although a slot was idle", l.job, l.table, due, bound)
 	}
+}
+
+// wasThrottled reports whether a poll was refused for overload between two times. That may delay grants, but no result.
+func (c *Checker) wasThrottled(from, to time.Duration) bool {
+	last := moment{at: from}
+	c.throttled.advance(&last, to, nil)
+	return last.at > from
 }
 
 // A failure is the release of an attempt that did not work.

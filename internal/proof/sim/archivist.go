@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -26,8 +27,8 @@ type savedBackup struct {
 	complete, exported bool
 	// A backup is forfeit if the store loses it before the register calls it complete, and so before anybody is told of it.
 	forfeit bool
-	// unmarked is true if it lost the mark of an export.
-	unmarked bool
+	// unmarkedUntil is when the store last lacked the mark of its export, with no stamp to show that.
+	unmarkedUntil time.Duration
 }
 
 func (w *world) vault() *backup.Vault {
@@ -81,6 +82,7 @@ func (w *world) reviewBackups(changed string) {
 	for id, saved := range w.store.backups {
 		was[id], saved.complete = saved.complete, false
 	}
+	defer w.excuseUnmarked(was)
 	for _, in := range stored {
 		if !in.Complete() {
 			continue
@@ -133,23 +135,37 @@ func (w *world) forfeitRunningBackups() {
 	}
 }
 
-// forfeitExports follows a rollback that takes an export's mark, and no stamp. Nothing can show that it happened.
-func (w *world) forfeitExports() {
+// excuseUnmarked lets an exported backup expire only in a round that began while the store had lost the export's mark.
+// An export needs no cluster, so the mark is all that there is of it.
+func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
+	for id, saved := range w.store.backups {
+		if wasComplete[id] && !saved.complete && saved.exported && w.store.requestedBy.wokeAt <= saved.unmarkedUntil {
+			w.reach("export lost with its mark")
+			saved.exported = false
+		}
+	}
+}
+
+// unmarkedExports returns the backups of which a rollback takes the export's mark, and no stamp.
+func (w *world) unmarkedExports() (unmarked []*savedBackup) {
 	hidden := w.store.loss.hidden
 	for path := range hidden {
 		if _, stored := w.store.own[path]; stored && strings.HasPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId())) {
-			return
+			return nil
 		}
 	}
 	for id, saved := range w.store.backups {
-		saved.unmarked = saved.unmarked || hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)]
+		if hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
+			unmarked = append(unmarked, saved)
+		}
 	}
+	return unmarked
 }
 
 // checkNotBackedUp precedes a deletion.
 func (w *world) checkNotBackedUp(path string) {
 	for id, saved := range w.store.backups {
-		if !saved.complete && (!saved.exported || saved.unmarked) || saved.forfeit {
+		if !saved.complete && !saved.exported || saved.forfeit {
 			continue
 		}
 		w.reach("checked: deletes beside a backup")

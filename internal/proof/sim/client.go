@@ -25,6 +25,8 @@ type client struct {
 	name  string
 	role  func(*client)
 	build build
+	// freedAt has, for each slot of a worker, when it last became free, or busy.
+	freedAt []time.Duration
 
 	at      int
 	stream  *stream

@@ -33,8 +33,7 @@ func (w *world) awaitColdStarts() {
 	for _, n := range w.nodes {
 		began = max(began, n.stalledUntil)
 	}
-	w.await(settleWithin, func() string {
-		w.hastenQuarantine()
+	w.awaitMerging(func() string {
 		for _, g := range w.groups {
 			leader := w.leaderOf(g)
 			if leader == nil {

@@ -73,9 +73,12 @@ type build struct {
 	countsTombstones        bool
 }
 
+// ablestWorker takes every format, and honours cuts if any worker does.
+const ablestWorker = "worker0"
+
 func (w *world) drawBuild(name string) build {
 	// One worker sets the standard, so that the run knows what to expect of a settled table.
-	if name == "worker0" {
+	if name == ablestWorker {
 		return build{w.plan.cutting, w.plan.cutting, !w.oneIn(4)}
 	}
 	claims := w.plan.cutting && !w.oneIn(3)

@@ -107,22 +107,33 @@ func startWorker(c *client) {
 	if c.name == "worker2" {
 		formats = formats[:1]
 	}
-	var poll func()
-	poll = func() {
-		request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
-		c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
-			if lease := a.GetLease(); lease == nil {
-				c.after(time.Duration(a.GetRefusal().GetRetryAfterMs())*ms, poll)
-			} else if !slices.Contains(formats, lease.GetTable().GetFormat()) {
-				c.fail("%s got a job of a format that it did not name: %v", c.name, lease)
-			} else {
-				c.hold(lease, poll).attempt()
-			}
-		})
+	c.freedAt = make([]time.Duration, c.plan.slots)
+	for slot := range c.freedAt {
+		c.freedAt[slot] = c.now
+		c.poll(slot, formats)
 	}
-	for range c.plan.slots {
-		poll()
-	}
+}
+
+// busy stands in client.freedAt for a slot that has a job.
+const busy = time.Duration(-1)
+
+func (c *client) poll(slot int, formats []string) {
+	again := func() { c.poll(slot, formats) }
+	request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
+	c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
+		switch lease := a.GetLease(); {
+		case lease == nil:
+			c.after(time.Duration(a.GetRefusal().GetRetryAfterMs())*ms, again)
+		case !slices.Contains(formats, lease.GetTable().GetFormat()):
+			c.fail("%s got a job of a format that it did not name: %v", c.name, lease)
+		default:
+			c.freedAt[slot] = busy
+			c.hold(lease, func() {
+				c.freedAt[slot] = c.now
+				again()
+			}).attempt()
+		}
+	})
 }
 
 func (h *holder) attempt() {

@@ -24,7 +24,7 @@ func (w *world) heal() {
 	for _, end := range w.weather.active {
 		end()
 	}
-	w.store.mend()
+	w.mendStore()
 }
 
 // await runs the world until nothing is unfinished.
@@ -60,12 +60,8 @@ func (w *world) settle() {
 	})
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
-	w.workThroughQueues()
 	w.awaitColdStarts()
-	w.await(settleWithin, func() string {
-		w.hastenQuarantine()
-		return w.unfinished()
-	})
+	w.awaitMerging(w.unfinished)
 
 	var final *client
 	w.startClient("auditor", func(c *client) { final = c })
@@ -90,20 +86,37 @@ func (w *world) settle() {
 	}
 }
 
-// workThroughQueues lets a few slots finish the thousands of parts that some seeds leave waiting. The time allowed for
-// settling is the cluster's, so it begins once jobs no longer wait only for a slot.
-func (w *world) workThroughQueues() {
-	const manyJobs = 100
-	w.await(5*settleWithin, func() string {
-		queued := slices.ContainsFunc(w.groups, func(g *group) bool {
-			h := w.leaderOf(g)
-			return h != nil && h.shard.Status().GetWaitingJobs()+h.shard.Status().GetBacklogRuns() >= manyJobs
-		})
-		if queued && w.now < w.weather.changedAt+time.Second {
-			return "merging goes on and on"
+// awaitMerging is await for what takes merges, of which some seeds leave thousands to a few slots. Its limit is the
+// cluster's time, and so stands still while every slot of the one worker that can take any job is busy. Merging that
+// never ends runs into the limit on steps.
+func (w *world) awaitMerging(unfinished func() string) {
+	const interval = 100 * ms
+	for idle := time.Duration(0); w.err == nil; w.runUntil(w.now + interval) {
+		w.hastenQuarantine()
+		what := unfinished()
+		if what == "" {
+			return
 		}
-		return ""
-	})
+		if w.allSlotsBusy() {
+			w.reach("settling waits for slots")
+		} else {
+			idle += interval
+		}
+		if idle > settleWithin {
+			w.fail("no progress: after %v without faults and with a slot idle, %s%s", settleWithin, what, w.describe())
+		}
+	}
+}
+
+// allSlotsBusy reports whether each slot of the ablest worker has a job, or had one a round trip ago.
+func (w *world) allSlotsBusy() bool {
+	i := slices.IndexFunc(w.clients, func(c *client) bool { return c.name == ablestWorker })
+	if i < 0 {
+		return false
+	}
+	// A poll goes to a door and to a leader, and its grant is logged behind an entry that may be in flight.
+	roundTrip := 8*w.plan.netDelay + 2*w.plan.syncTime + 10*ms
+	return !slices.ContainsFunc(w.clients[i].freedAt, func(at time.Duration) bool { return at != busy && w.now-at > roundTrip })
 }
 
 // hastenQuarantine skips the minutes that a quarantined run waits for its next try.
@@ -128,8 +141,8 @@ func (c *client) readToTheEnd(table string, done func()) {
 	})
 }
 
-// leftovers returns the objects that Tamp named and that are not live. It first clears away those of
-// an earlier incarnation, which the collector leaves to the operator.
+// leftovers returns the objects that Tamp named and that are not live. It leaves out those of an earlier
+// incarnation. The checker knows which of those are orphans, which the collector leaves to the operator.
 func (w *world) leftovers() []string {
 	wanted := map[string]bool{}
 	for _, spec := range w.plan.tables {
@@ -150,11 +163,7 @@ func (w *world) leftovers() []string {
 			return !w.store.released[path]
 		}
 		name, _ := catalog.ParsePath(root, path)
-		old := name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
-		if old {
-			delete(w.store.objects, path)
-		}
-		return old
+		return name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
 	})
 }
 

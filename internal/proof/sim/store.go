@@ -92,8 +92,12 @@ func (w *world) noteLostOutputs(listing *check.Read) {
 	}
 }
 
-func (s *store) mend() {
-	maps.Copy(s.objects, s.lost)
+func (w *world) mendStore() {
+	s := &w.store
+	for _, path := range slices.Sorted(maps.Keys(s.lost)) {
+		s.objects[path] = s.lost[path]
+		w.recordAccess("operator", check.Access_ACCESS_PUT, path, nil)
+	}
 	clear(s.lost)
 	clear(s.sole)
 	for _, o := range s.objects {

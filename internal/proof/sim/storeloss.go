@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 )
 
@@ -38,8 +39,16 @@ func (w *world) loseStore(age time.Duration) func() {
 			s.loss.revived[c.path] = c.deleted
 		}
 	}
-	w.forfeitExports()
-	return func() { s.loss = nil }
+	unmarked := w.unmarkedExports()
+	for _, saved := range unmarked {
+		saved.unmarkedUntil = math.MaxInt64
+	}
+	return func() {
+		s.loss = nil
+		for _, saved := range unmarked {
+			saved.unmarkedUntil = w.now
+		}
+	}
 }
 
 // noteChange follows a put, or the deletion of an object that held these bytes.

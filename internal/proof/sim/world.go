@@ -293,8 +293,7 @@ func (w *world) drawPlan() *plan {
 	p.genesis.IncarnationPerShard = !w.oneIn(4)
 	p.blocks, p.replacing = w.oneIn(2), w.oneIn(4)
 	if inParts {
-		// Parts are many, and a lone slot would take minutes over them.
-		p.keyShape, p.slots = w.drawKeyShape(), p.slots+2
+		p.keyShape = w.drawKeyShape()
 		p.losingOutputs = p.keyShape.rising && w.oneIn(2)
 	}
 	for i := range int(shape.shards) + w.IntN(3) {

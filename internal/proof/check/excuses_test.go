@@ -1,0 +1,133 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	failed   = tampv1.ReleaseCause_RELEASE_CAUSE_FAILED
+	badInput = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT
+)
+
+// Each history is played twice: once within what the documents allow, and once just outside it.
+func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
+	for _, test := range []struct {
+		name, rule string
+		play       func(s *script, excused bool)
+	}{
+		{"a removal ends the job that holds the newest run", "lease ended early", func(s *script, excused bool) {
+			runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+			s.list(runs...)
+			l := s.poll(runs[pick(excused, 2, 1)])
+			s.removeFile(runs[0])
+			s.renew(l, late)
+		}},
+		{"a removal ends no lease that outlived it", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			l := s.poll(b)
+			s.removeFile(a)
+			if !excused {
+				s.renew(l, renewed)
+			}
+			s.renew(l, late)
+		}},
+		{"a merge ends once two workers blame a file", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			l := s.part(false, a)
+			s.fail("one", 1, badInput, b)
+			s.fail(pick(excused, "another", "one"), 2, badInput, b)
+			s.renew(l, late)
+		}},
+		{"a merge ends once a part has failed five times", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			l := s.part(false, a)
+			for attempt := range pick[uint32](excused, 5, 4) {
+				s.fail("one", attempt+1, failed, b)
+			}
+			s.renew(l, late)
+		}},
+		{"a pause delays a reassignment until it ends", "late reassignment", func(s *script, excused bool) {
+			l := s.poll(s.ingest())
+			s.alter(&tampv1.AlterTableRequest{MergingPaused: new(true)})
+			s.alter(&tampv1.AlterTableRequest{MergingPaused: new(excused)})
+			s.idle(2 * leaseTime)
+			s.retry(l)
+		}},
+		{"in a divided cell, the ingest that completes a block brings its job on", "late job start", func(s *script, excused bool) {
+			s.spec.Policy = &tampv1.Policy{FanIn: pick[uint32](excused, 5, 4), FullRunBytes: 200}
+			runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest(), s.ingest()}
+			s.list(runs...)
+			s.idleBeside(1100 * time.Millisecond)
+			s.ingest()
+			s.merge(runs[:2]...)
+		}},
+		{"an ingest brings on the jobs of a table with too many runs", "late job start", func(s *script, excused bool) {
+			s.spec.Policy = &tampv1.Policy{FanIn: 10, MaxBacklogRuns: pick[uint64](excused, 4, 5)}
+			s.merge(s.ingest(), s.ingest())
+			s.merge(s.ingest(), s.ingest())
+			a, b := s.ingest(), s.ingest()
+			s.idleBeside(1100 * time.Millisecond)
+			s.ingest()
+			s.merge(a, b)
+		}},
+		{"the wait for quiet counts from the newest run that is left", "late job start", func(s *script, excused bool) {
+			s.spec.Policy = &tampv1.Policy{FanIn: 10, QuietMs: 2000}
+			a, b := s.ingest(), s.ingest()
+			s.now += 900 * time.Millisecond
+			c := s.ingest()
+			s.list(a, b, c)
+			s.removeFile(c)
+			s.idleBeside(pick(excused, 1200*time.Millisecond, 3100*time.Millisecond))
+			s.merge(a, b)
+		}},
+		{"only a store that forgets a delete brings an object back", "garbage left", func(s *script, excused bool) {
+			a := s.ingest()
+			out := s.merge(a)
+			s.now += deleteDelay
+			s.remove(pathOf(a))
+			s.now -= s.callTime
+			s.fault(&Fault{Effect: pick(excused, Effect_EFFECT_STORE_LOSS, Effect_EFFECT_NONE)})
+			s.fault(&Fault{Effect: Effect_EFFECT_OVERRIDE})
+			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(a), pathOf(out)}}})
+		}},
+		{"an outage excuses slow commits, and throttled polls do not", "slow commits", func(s *script, excused bool) {
+			s.lasting(time.Hour, func() {
+				s.exchange(pollCall(), &tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})
+				s.now = 0
+				s.fault(&Fault{Effect: pick(excused, Effect_EFFECT_OUTAGE, Effect_EFFECT_NONE)})
+				s.now = 0
+			})
+			for range 100 {
+				l := s.poll(s.ingest())
+				s.lasting(commitP99Bound+time.Millisecond, func() { s.commit(l, committed, s.output(l)) })
+			}
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if err := judge(func(s *script) { test.play(s, true) }).Err(); err != nil {
+				t.Errorf("with its excuse: %v", err)
+			}
+			report := judge(func(s *script) { test.play(s, false) })
+			if !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == test.rule }) {
+				t.Errorf("without its excuse, want %q and got: %v", test.rule, report.Err())
+			}
+		})
+	}
+}
+
+func pick[T any](excused bool, ifExcused, otherwise T) T {
+	if excused {
+		return ifExcused
+	}
+	return otherwise
+}
+
+// idleBeside records a slot that was idle from just before the last answer.
+func (s *script) idleBeside(d time.Duration) {
+	s.now -= 2 * s.callTime
+	s.idle(d)
+}
