@@ -65,6 +65,21 @@ func TestAClientKeepsToOneCluster(t *testing.T) {
 	}
 }
 
+func TestAClientWhoseClusterIsDownAtItsStartJoinsNoStranger(t *testing.T) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		stranger, own := cluster.Nodes[0], cluster.Nodes[1:]
+		stranger.State.Store(&tampv1.NodeStatus{Genesis: &tampv1.Genesis{ClusterId: 9, Members: []*tampv1.Member{{Address: stranger.Address}}}})
+		for _, want := range []uint64{0, 1} {
+			for _, n := range own {
+				n.Silent.Store(want == 0)
+			}
+			if id, err := c.ClusterID(t.Context()); id != want || err != nil {
+				t.Fatalf("the client is in cluster %d, not %d: %v", id, want, err)
+			}
+		}
+	})
+}
+
 func TestAReusedAddressGetsNoCalls(t *testing.T) {
 	t.Parallel()
 	ctx := timeout(t, 2*time.Minute)

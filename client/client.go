@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,9 @@ type Event struct {
 // Client is safe for concurrent use. One is enough for a process.
 type Client struct {
 	config Config
-	nodes  []*node // In the order in which to try them.
+	// name is random. By it a cluster without credentials tells this client's leases from others'.
+	name  string
+	nodes []*node // In the order in which to try them.
 	// preferred indexes the node that last served a plain call.
 	preferred  atomic.Int64
 	membership membership
@@ -110,7 +113,7 @@ func New(config Config) (*Client, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Client{config: config, membership: membership{surveying: make(chan struct{}, 1)}}
+	c := &Client{config: config, name: strconv.FormatUint(randomID(), 16), membership: membership{surveying: make(chan struct{}, 1)}}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.session, c.router = newSession(c), newRouter(c)
 	c.renewer, c.blocks, c.started = &renewer{client: c}, &blocks{client: c}, time.Now()

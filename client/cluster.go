@@ -27,8 +27,8 @@ type membership struct {
 }
 
 // ClusterID returns the id of the cluster to which the client belongs, asking the nodes if this is its first
-// call. It returns 0 if no node that answers is in a cluster, and a conflict if the addresses are divided
-// between clusters.
+// call. That is the cluster which has most of the client's addresses, by their own word or by its list of
+// members. It returns 0 while no such cluster answers, and a conflict if the addresses are divided between clusters.
 func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 	m := &c.membership
 	if id := m.id.Load(); id != 0 && !m.doubted.Load() {
@@ -50,10 +50,10 @@ func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 	return id, err
 }
 
-// naming returns a context whose calls name the client's cluster. Every cluster refuses the id 0.
+// naming returns a context whose calls name the client and its cluster. Every cluster refuses the id 0.
 func (c *Client) naming(ctx context.Context) (context.Context, error) {
 	id, err := c.ClusterID(ctx)
-	return metadata.AppendToOutgoingContext(ctx, tampv1.ClusterHeader, tampv1.FormatClusterID(id)), err
+	return metadata.AppendToOutgoingContext(ctx, tampv1.ClusterHeader, tampv1.FormatClusterID(id), tampv1.ClientHeader, c.name), err
 }
 
 // isOtherCluster reports whether a node refused a call because it is not of the client's cluster.
@@ -101,7 +101,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 			if r.genesis != nil {
 				found[r.address] = r.genesis
 			}
-			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && found.hasMajority(r.genesis, c.nodes)) {
+			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.genesis, c.nodes) > len(c.nodes)) {
 				return id, nil
 			}
 		case <-ticker.C:
@@ -116,14 +116,36 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 	if current == 0 && len(found) == 0 && denial != nil {
 		return 0, refusedError(denial)
 	}
-	return found.choose(current)
+	chosen, err := found.choose(current)
+	if current == 0 && !found.hasEnough(c.nodes) && !c.config.isLocalDefault() {
+		return 0, err
+	}
+	return chosen, err
+}
+
+// hasEnough reports whether a cluster that lacks a majority of the nodes may be joined, since no other answers. A stranger
+// may answer at a stray address while the client's own cluster is down. So it must have several of the addresses:
+// half of them, or as many as it has members. That lets a list include machines that are gone, or are yet to come.
+func (found clusters) hasEnough(nodes []*node) bool {
+	for _, genesis := range found {
+		if n := found.count(genesis, nodes); n > 1 && (2*n >= len(nodes) || n >= len(genesis.GetMembers())) {
+			return true
+		}
+	}
+	return false
+}
+
+// isLocalDefault reports whether the addresses are the default ones. Those stand for whatever cluster runs on this
+// machine, which may have only one node.
+func (config Config) isLocalDefault() bool {
+	return strings.Join(config.Addresses, ",") == tampv1.LocalCluster
 }
 
 // clusters holds the genesis that each address answered with.
 type clusters map[string]*tampv1.Genesis
 
-// hasMajority reports whether over half of the nodes are in a cluster, by their own word or by its list of members.
-func (found clusters) hasMajority(genesis *tampv1.Genesis, nodes []*node) bool {
+// count returns how many of the nodes are in a cluster, by their own word or by its list of members.
+func (found clusters) count(genesis *tampv1.Genesis, nodes []*node) int {
 	count := 0
 	for _, n := range nodes {
 		own, answered := found[n.address]
@@ -132,7 +154,7 @@ func (found clusters) hasMajority(genesis *tampv1.Genesis, nodes []*node) bool {
 			count++
 		}
 	}
-	return count > len(nodes)/2
+	return count
 }
 
 // choose decides once every node has answered or had its time, and none is in the current cluster.

@@ -23,7 +23,7 @@ type InitOptions struct {
 	// Restore is the id of a backup to start from. Shards must be as in the backup, and Settings must give
 	// its store and root. Settings that are zero come from the backup.
 	Restore string
-	// KeepCredentials leaves the backup's credentials valid, even those that were revoked after it was made.
+	// KeepCredentials leaves the backup's credentials valid, except those that the store records as revoked since.
 	// By default a restore revokes them all.
 	KeepCredentials bool
 }

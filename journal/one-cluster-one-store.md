@@ -14,7 +14,8 @@ kept running wrote its output to the old store and committed it, and the table c
 | **Belong to the cluster that has most of the addresses, by their word or by its list of members** | The first answer usually settles it. A list that is divided evenly is refused. |
 
 The check comes before that of credentials. Otherwise a secured stranger would tell the client that it was revoked.
-If only a stranger answers when a client starts, the client joins it. Requiring a majority to answer would stop the default list of three addresses from reaching a cluster of one.
+At first a client joined whichever cluster answered, if only one did, so it joined a stranger while its own cluster was down. Now one address out of several is not enough. A plain majority was too strict:
+a list may name the machines that will replace today's, and the default list of three must reach a local cluster of one. So two addresses suffice if they are half of the list or the whole cluster, and the default list is exempt.
 
 ## Which store
 

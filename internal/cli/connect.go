@@ -21,7 +21,7 @@ import (
 const (
 	firstPort      = 7400
 	defaultListen  = "127.0.0.1:7400"
-	defaultCluster = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+	defaultCluster = tampv1.LocalCluster
 )
 
 type addresses []string
@@ -89,10 +89,15 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 			if err != nil {
 				return "", nil, err
 			}
-			if id == 0 || id == r.status.GetGenesis().GetClusterId() {
+			switch id {
+			case r.status.GetGenesis().GetClusterId():
 				return r.address, r.status, nil
+			case 0:
+				states = append(states, r.address+" is in a cluster that does not have most of these addresses")
+				next = "If that is your cluster, give only its addresses. Otherwise start your nodes"
+			default:
+				states = append(states, r.address+" is in another cluster")
 			}
-			states = append(states, r.address+" is in another cluster")
 		case isMember(r.status):
 			states = append(states, r.address+" is starting or recovering")
 			next = `See "tamp status"`

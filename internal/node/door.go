@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/procs"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // doorHost runs the door, and is its Env.
@@ -26,6 +27,8 @@ type doorHost struct {
 	reached           atomic.Uint64 // A bit for each shard.
 	sessions, waiting atomic.Uint64
 	tickedAt          atomic.Int64
+	rationing         atomic.Bool
+	held, delayed     atomic.Uint64
 }
 
 func newDoorHost(m *member) *doorHost {
@@ -48,6 +51,19 @@ func (h *doorHost) tick(now time.Duration) {
 	h.reached.Store(h.door.Reached(now))
 	h.sessions.Store(uint64(h.door.Sessions()))
 	h.waiting.Store(uint64(h.door.Waiting()))
+	rationing, held, delayed := h.door.Rationing()
+	h.rationing.Store(rationing)
+	h.held.Store(uint64(held))
+	h.delayed.Store(delayed)
+}
+
+// describe adds what the door published at its last tick to a node's status.
+func (h *doorHost) describe(status *tampv1.NodeStatus) {
+	status.Sessions, status.WaitingSlots = h.sessions.Load(), h.waiting.Load()
+	status.Rationing, status.RationedCallsWaiting, status.RationedCalls = h.rationing.Load(), h.held.Load(), h.delayed.Load()
+	if status.Rationing {
+		status.Warnings = append(status.Warnings, "is rationing new ingests, because the coordinators are short of CPU")
+	}
 }
 
 func (h *doorHost) advance(now time.Duration) bool {

@@ -79,7 +79,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	}
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Placement = m.placement()
-	status.Sessions, status.WaitingSlots = m.door.sessions.Load(), m.door.waiting.Load()
+	m.door.describe(status)
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()
 	for _, h := range m.hosted() {

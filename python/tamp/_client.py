@@ -16,15 +16,12 @@ from ._keys import Key
 from ._lease import Grant, Lease
 from ._listing import Selection, columns_of_files, table_path
 from ._marks import has_categories_in_data
-from ._nodes import Message, Nodes
+from ._nodes import LOCAL_CLUSTER, Message, Nodes
 from ._options import Options
 from ._rows import as_table, fit_nulls
 from ._run import Part, SortedRows, sort_types
 from ._snapshot import Snapshot
 from ._store import Stores, checksum
-
-# Those of "tamp up".
-_DEFAULT_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 _Part = TypeVar("_Part", str, int)
 
@@ -47,7 +44,7 @@ class Client:
         filesystem: "pa.fs.FileSystem | None" = None,
     ) -> None:
         if cluster is None:
-            cluster = os.environ.get("TAMP_CLUSTER") or _DEFAULT_CLUSTER
+            cluster = os.environ.get("TAMP_CLUSTER") or LOCAL_CLUSTER
         self._nodes = Nodes(
             cluster.replace(",", " ").split() if isinstance(cluster, str) else cluster,
             os.fspath(credential) if credential else os.environ.get("TAMP_CREDENTIAL"),

@@ -17,6 +17,9 @@ from ._errors import Error, NoVerdictError, RefusedError
 
 Message = dict[str, Any]
 
+# The nodes of "tamp up". They stand for whatever cluster runs on this machine, which may have only one node.
+LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
 # A node may be silent for this long. It doubles with each round of failures, in case all are slow.
 _FIRST_PATIENCE = 1.0
 _MAX_PATIENCE = 16.0
@@ -50,7 +53,7 @@ class Nodes:
             raise ValueError("ca is for a secured cluster, which also needs a credential")
         self._addresses = list(addresses)
         self.timeout = timeout
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = {"Content-Type": "application/json", "Tamp-Client": os.urandom(8).hex()}
         self._tls = None
         if credential:
             self._headers["Authorization"] = "Bearer " + _read_secret(credential)
@@ -111,6 +114,8 @@ class Nodes:
         """Learns which cluster the addresses are of, or follows one that was restored from it and has replaced it."""
         found: dict[str, Message] = {}
         denial: Error | None = None
+        # A stranger may answer at a stray address while the client's own cluster is down, so one address is not enough.
+        enough = bool(self._cluster) or ",".join(self._addresses) == LOCAL_CLUSTER
         for address in self._addresses[self._preferred :] + self._addresses[: self._preferred]:
             try:
                 genesis = self._ask(address, "GET", "/v1/status", None, patience, None)[0].get("genesis")
@@ -129,6 +134,7 @@ class Nodes:
             if cluster == self._cluster or (not self._cluster and 2 * len(own) > len(self._addresses)):
                 self._cluster = cluster
                 return
+            enough = enough or len(own) >= max(2, min(len(self._addresses) / 2, len(listed)))
         origin = f"{self._cluster:016x}-" if self._cluster else ""
         choices = {a: int(g["cluster_id"]) for a, g in found.items() if g["restored_from"].startswith(origin)}
         if len(set(choices.values())) > 1:
@@ -136,7 +142,8 @@ class Nodes:
             raise RefusedError("CONFLICT", f"the addresses are of different clusters ({places}); give the nodes of one")
         if denial and not found and not self._cluster:
             raise denial
-        self._cluster = next(iter(choices.values()), self._cluster)
+        if enough:
+            self._cluster = next(iter(choices.values()), self._cluster)
 
     def _ask(
         self, address: str, method: str, path: str, payload: bytes | None, patience: float, cluster: int | None

@@ -290,6 +290,20 @@ def test_another_cluster_refuses_a_client(table: str) -> None:
             client.sequence(table, "p")
 
 
+def test_a_client_whose_cluster_is_down_joins_no_stranger(table: str) -> None:
+    # Sockets that are bound and do not listen stand for the client's own nodes.
+    with socket.socket() as first, socket.socket() as second:
+        addresses = [os.environ["TAMP_CLUSTER"].split(",")[0]]
+        for down in (first, second):
+            down.bind(("127.0.0.1", 0))
+            addresses.append(f"127.0.0.1:{down.getsockname()[1]}")
+        with (
+            tamp.Client(addresses, timeout=1) as client,
+            pytest.raises(tamp.NoVerdictError, match="most of its addresses"),
+        ):
+            client.sequence(table, "p")
+
+
 def test_each_append_of_a_flush_has_its_own_outcome(client: tamp.Client, table: str) -> None:
     names = [f"{table}-{i}" for i in range(20)]
     for name in names:

@@ -1,6 +1,10 @@
 package backup_test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -135,5 +139,40 @@ func TestEachShardHasAFolderOfItsOwn(t *testing.T) {
 	}
 	if len(owners) != 3 {
 		t.Errorf("the folders are %v", owners)
+	}
+}
+
+func TestARestoreVouchesForNoCredentialUntilItHasReadTheRevocations(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	must(t, r.Client.CreateCredential(r.ctx, "leaked", tampv1.Role_ROLE_ADMIN, client.NewSecret()))
+	id := r.tamp("backup", "create")
+	r.tamp("credential", "revoke", "leaked")
+
+	// The new cluster reaches the store through a proxy that holds back the revocations.
+	target, err := url.Parse(r.Settings.Store.Endpoint)
+	must(t, err)
+	proxy, released := httputil.NewSingleHostReverseProxy(target), make(chan struct{})
+	slowStore := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if strings.Contains(req.URL.RawQuery, "revocations") {
+			<-released
+		}
+		proxy.ServeHTTP(w, req)
+	}))
+	t.Cleanup(slowStore.Close)
+	restored := servertest.StartNode(t)
+	r.tamp("init", restored.Address, "--store-endpoint", slowStore.URL, "--restore", id, "--old-credentials", "keep")
+
+	// A node lets in whom this list names, and nobody while it gets none.
+	list, err := restored.ListCredentials(r.ctx, &tampv1.ListCredentialsRequest{})
+	close(released)
+	if err == nil {
+		t.Errorf("before the store has answered, the cluster vouches for %v", list)
+	}
+	r.await("the revocations to be read", func() bool {
+		list, err = restored.ListCredentials(r.ctx, &tampv1.ListCredentialsRequest{})
+		return err == nil
+	})
+	if got := list.GetCredentials(); len(got) != 1 || !got[0].GetRevoked() {
+		t.Errorf("the credentials are %v", got)
 	}
 }

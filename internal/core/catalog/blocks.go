@@ -85,7 +85,7 @@ func (s *blockSet) count(b *block, tokens int) {
 	}
 }
 
-// UnspentTokens returns how many tokens of blocks may yet begin an ingest: in all, and of one credential.
+// UnspentTokens returns how many tokens of blocks may yet begin an ingest: in all, and of one owner.
 func (c *Catalog) UnspentTokens(owner uint64) (all, ofOwner int) {
 	return c.blocks.unspent, c.blocks.byOwner[owner]
 }
@@ -133,14 +133,14 @@ func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Ou
 // leaseOfUnspent returns an unspent token as a lease that is in no index, and lasts until the next call.
 // If the token can begin no ingest in its table, it closes the token and returns the answer instead.
 func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token *tampv1.Token) (*lease, *wire.Outcome) {
-	if b.owner != owner {
+	if wire.CredentialOf(b.owner) != owner {
 		return nil, notOwner()
 	}
 	if token.GetCounter() == b.counter || token.GetTableId() == 0 {
 		return nil, invalid("the token is a block's own, or is from a block and names no table")
 	}
 	t := c.tables[TableID(token.GetTableId())]
-	c.spending = lease{counter: token.GetCounter(), kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: owner, block: b}
+	c.spending = lease{counter: token.GetCounter(), kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
 	var reason string
 	switch {
 	case t == nil || t.dropped:
@@ -211,7 +211,7 @@ func (c *Catalog) releaseBlock(owner uint64, token *tampv1.Token) (*wire.Outcome
 	switch {
 	case !open || token.GetIncarnation() != c.Incarnation() || token.GetShard() != c.shard:
 		return nil, false
-	case b.owner != owner:
+	case wire.CredentialOf(b.owner) != owner:
 		return notOwner(), true
 	}
 	c.closeBlock(b)

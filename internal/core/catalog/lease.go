@@ -186,7 +186,7 @@ func (c *Catalog) findLease(owner uint64, token *tampv1.Token) (*lease, verdict,
 		}
 		return nil, v, v.outcome()
 	}
-	if l.owner != owner {
+	if wire.CredentialOf(l.owner) != owner {
 		return nil, verdict{}, notOwner()
 	}
 	return l, verdict{}, nil

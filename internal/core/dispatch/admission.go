@@ -58,7 +58,7 @@ func (d *Dispatcher) ThrottleIngests(backlog int) string {
 	return d.busy(backlog >= maxEntriesForIngest)
 }
 
-// overShare says why a table or a credential may have no more ingests and pins, or "". Each may hold as many as
+// overShare says why a table, a credential or a client without one may have no more ingests and pins, or "". Each may hold as many as
 // remain free. So one that leaks them stops at half of the limit, and leaves the other half to the rest.
 func (d *Dispatcher) overShare(table string, owner uint64) string {
 	t := d.catalog.Table(table)
@@ -70,7 +70,11 @@ func (d *Dispatcher) overShare(table string, owner uint64) string {
 	case ofTable >= free:
 		return fmt.Sprintf("table %q has %d of the shard's %d open ingests and pins, which is its limit: close some", table, ofTable, all)
 	case owner != 0 && ofOwner >= free:
-		return fmt.Sprintf("this credential holds %d of the shard's %d open ingests and pins, which is its limit: close some", ofOwner, all)
+		holder := "credential"
+		if wire.CredentialOf(owner) == 0 {
+			holder = "client"
+		}
+		return fmt.Sprintf("this %s holds %d of the shard's %d open ingests and pins, which is its limit: close some", holder, ofOwner, all)
 	}
 	return ""
 }

@@ -65,6 +65,8 @@ type Session struct {
 	outcomes []*wire.Outcome
 	answered bool // It is in the door's answered list.
 
+	held []Call // Requests for tokens that wait for the ration.
+
 	polls         []*waiter // With finished ones, until the next sweep.
 	idle          []*slots
 	open, polling *list.Element
@@ -122,26 +124,29 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		d.flag(s)
 	}
 	for _, call := range calls {
-		call.Command.Owner = s.owner
+		call.Command.SetOwner(s.owner)
 		switch {
 		case call.Command.GetClaim() != nil:
 			d.park(s, call)
 		case call.Command.GetDecline() != nil:
 			d.decline(s, call)
+		case d.mustHold(call):
+			d.hold(s, call)
 		default:
-			if refusal := d.admit(call); refusal != nil {
-				d.answer(s, call.ID, refusal)
-				continue
-			}
 			if release := call.Command.GetRelease(); release != nil {
 				s.spareRetry(now, release.GetCause())
 			}
-			d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: now})
+			d.forward(s, call)
 		}
 	}
 	if s.polling != nil {
 		d.polling.MoveToFront(s.polling)
 	}
+}
+
+// forward queues a client's command for its shard's leader.
+func (d *Door) forward(s *Session, call Call) {
+	d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: d.now})
 }
 
 // Tick is called every replica.TickInterval.

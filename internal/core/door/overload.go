@@ -1,10 +1,10 @@
 package door
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -15,7 +15,7 @@ import (
 // The sign is a leader's late ticks, not its slow answers: a slow disk or network is best served by more commands in flight.
 //
 // A block lets its ingests in all at once, some time after the door has passed it. So for a while after an overload the
-// door also rations tokens, by how many commits it has lately seen answered.
+// door also rations tokens, by how many commits it has lately seen answered. Requests beyond the ration wait their turn in the door.
 const (
 	starvedLag = 10 * time.Millisecond
 	// The door is overloaded once it has this many commands at starved leaders. No more than maxLinkOverload count of one
@@ -24,7 +24,9 @@ const (
 	maxLinkOverload  = 384
 	rationFor        = 2 * time.Second
 	// However few commits were answered, this many tokens are given between two sweeps.
-	leastRation     = 64
+	leastRation = 64
+	// A session's further requests are refused, so that they leave room in its stream for its results.
+	maxHeldCalls    = 1024
 	overloadRetryMs = 100
 )
 
@@ -32,6 +34,16 @@ const (
 type rationing struct {
 	// Both count since the last sweep.
 	tokensLeft, answered int
+	// turns has each session with held calls once, the next to be served first.
+	turns []*Session
+	// held counts the calls that wait for tokens now, and delayed all that have had to wait or were refused.
+	held    int
+	delayed uint64
+}
+
+// Rationing reports whether the door is rationing tokens, how many calls wait for them, and how many it has ever delayed.
+func (d *Door) Rationing() (active bool, held int, delayed uint64) {
+	return slices.ContainsFunc(d.links, func(l *link) bool { return d.now < l.rationedUntil }), d.rationing.held, d.rationing.delayed
 }
 
 func (l *link) starved(now time.Duration) bool { return l.lag >= starvedLag && l.reachable(now) }
@@ -60,25 +72,61 @@ func (d *Door) ration() {
 		}
 	}
 	r.tokensLeft, r.answered = max(r.tokensLeft, leastRation), 0
+	d.releaseHeld()
 }
 
-// admit returns the refusal of a call that asks for new ingests which must wait, or nil. It may shrink a block.
-func (d *Door) admit(call Call) *wire.Outcome {
-	block := call.Command.GetTakeBlock()
-	if block == nil && call.Command.GetBeginIngest() == nil || d.now >= d.links[call.Shard].rationedUntil {
-		return nil
-	}
+// mustHold reports whether a call asks for new ingests of a shard that is rationed.
+func (d *Door) mustHold(call Call) bool {
+	return d.now < d.links[call.Shard].rationedUntil && (call.Command.GetTakeBlock() != nil || call.Command.GetBeginIngest() != nil)
+}
+
+// hold queues a request for tokens, and lets it go at once if there are tokens left.
+func (d *Door) hold(s *Session, call Call) {
 	r := &d.rationing
 	if r.tokensLeft == 0 {
+		r.delayed++
+	}
+	if len(s.held) >= maxHeldCalls {
 		outcome := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the coordinators are short of CPU, so new ingests wait for jobs")
 		outcome.Refusal.RetryAfterMs = overloadRetryMs
-		return outcome
+		d.answer(s, call.ID, outcome)
+		return
 	}
+	if len(s.held) == 0 {
+		r.turns = append(r.turns, s)
+	}
+	s.held = append(s.held, call)
+	r.held++
+	d.releaseHeld()
+}
+
+// releaseHeld spends the ration. Sessions take turns, and each one's calls go in the order in which they came.
+// A block is cut down to an even share of what is left, so that a few large ones cannot keep the others waiting.
+func (d *Door) releaseHeld() {
+	r := &d.rationing
+	for len(r.turns) > 0 && (r.tokensLeft > 0 || !d.mustHold(r.turns[0].held[0])) {
+		s := r.turns[0]
+		call := s.held[0]
+		if !s.closed {
+			if d.mustHold(call) {
+				r.spend(call.Command.GetTakeBlock())
+			}
+			d.forward(s, call)
+		}
+		r.held--
+		r.turns, s.held = r.turns[1:], s.held[1:]
+		if len(s.held) > 0 {
+			r.turns = append(r.turns, s)
+		}
+	}
+}
+
+// spend takes the tokens for a block, or for a single ingest if it is nil.
+func (r *rationing) spend(block *tampv1.TakeBlockRequest) {
 	if block == nil {
 		r.tokensLeft--
-		return nil
+		return
 	}
-	block.Count = min(block.GetCount(), uint32(r.tokensLeft))
+	block.Count = min(block.GetCount(), uint32(max(r.tokensLeft/r.held, 1)))
 	r.tokensLeft -= int(block.GetCount())
-	return nil
 }

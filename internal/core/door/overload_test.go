@@ -1,6 +1,7 @@
 package door
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,11 +9,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestADoorRefusesIngestsOnlyForSeveralStarvedLeadersThatOweItMuch(t *testing.T) {
+func TestADoorHoldsBackIngestsOnlyForSeveralStarvedLeadersThatOweItMuch(t *testing.T) {
 	for name, c := range map[string]struct {
-		lagsMs  [4]uint32
-		owed    int
-		refused bool
+		lagsMs [4]uint32
+		owed   int
+		held   bool
 	}{
 		"starved leaders":                  {[4]uint32{20, 20, 20, 0}, 400, true},
 		"starved leaders that owe little":  {[4]uint32{20, 20, 20, 20}, 200, false},
@@ -30,8 +31,55 @@ func TestADoorRefusesIngestsOnlyForSeveralStarvedLeadersThatOweItMuch(t *testing
 		for range 2 {
 			r.call(r.open(2), &tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 1000}}})
 		}
-		if refused := len(r.answers[2]) > 0; refused != c.refused || len(r.answers[1]) > 0 {
-			t.Errorf("%s: a block got %v, and %d commits were refused", name, r.answers[2], len(r.answers[1]))
+		r.wait(sweepEvery / 2)
+		blocks := len(r.takeBlocks())
+		_, held, _ := r.Rationing()
+		if (blocks < 2) != c.held || held != 2-blocks || len(r.answers[1]) > 0 {
+			t.Errorf("%s: %d blocks went on, %d are held, and %d commits were refused", name, blocks, held, len(r.answers[1]))
 		}
+	}
+}
+
+// takeBlocks returns the requests for blocks that have been forwarded, and forgets all that was.
+func (r *rig) takeBlocks() (blocks []*tampv1.TakeBlockRequest) {
+	for _, s := range r.sent {
+		if block := s.command.GetTakeBlock(); block != nil {
+			blocks = append(blocks, block)
+		}
+	}
+	r.sent = nil
+	return blocks
+}
+
+func TestARationGoesToSessionsInTurnAndToEachOnesCallsInOrder(t *testing.T) {
+	r := newRig(t, 1)
+	r.report(0, 1, 0)
+	r.links[0].rationedUntil = rationFor
+	begin := func(table string) *tampv1.Call {
+		return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}
+	}
+	crowd := r.open(1)
+	for i := range maxHeldCalls + 1 {
+		r.call(crowd, begin(fmt.Sprint("crowd-", i)))
+	}
+	if len(r.answers[1]) != 1 {
+		t.Fatalf("past its limit, a session got %v", r.answers[1])
+	}
+	r.call(r.open(2), &tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 1000}}})
+	r.call(r.open(3), begin("lone"))
+	r.expect(0)
+
+	r.wait(sweepEvery * 3 / 2)
+	var order []string
+	for _, s := range r.expect(leastRation)[:5] {
+		order = append(order, s.command.TableName())
+	}
+	if want := []string{"crowd-0", "", "lone", "crowd-1", "crowd-2"}; !slices.Equal(order, want) {
+		t.Errorf("the first ration went to %q, want %q", order, want)
+	}
+	r.wait(rationFor)
+	r.expect(maxHeldCalls + 2 - leastRation)
+	if active, held, delayed := r.Rationing(); active || held != 0 || delayed != maxHeldCalls+3 {
+		t.Errorf("afterwards the door says %v, %d held and %d delayed", active, held, delayed)
 	}
 }

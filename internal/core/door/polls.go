@@ -180,7 +180,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 func (d *Door) releaseGrant(s *Session, outcome *wire.Outcome) {
 	if lease := outcome.GetLease(); lease.GetJob() != nil {
 		release := &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: lease.GetToken()}}
-		d.links[lease.GetToken().GetShard()].add(&op{command: &wire.Command{Owner: s.owner, Op: release}})
+		d.links[lease.GetToken().GetShard()].add(&op{command: &wire.Command{Owner: wire.CredentialOf(s.owner), Op: release}})
 	}
 }
 

@@ -66,3 +66,33 @@ func TestWhoeverLeaksPinsIsTheOneRefused(t *testing.T) {
 		t.Errorf("another table got %v, and jobs %q", refusal, l.dispatcher.Throttle(0))
 	}
 }
+
+func TestWithoutCredentialsAClientThatLeaksOverManyTablesIsTheOneRefused(t *testing.T) {
+	l, _ := newLone(t, 0)
+	tables := []string{"a", "b", "c", "d"}
+	for _, table := range tables {
+		l.do(t, createTable(table))
+	}
+	by := func(client uint64, cmd *wire.Command) *wire.Command {
+		cmd.SetOwner(wire.AnonymousOwner(client))
+		return cmd
+	}
+	apply := func(cmd *wire.Command) *wire.Outcome {
+		return l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+	}
+	const leaker, other = 2, 4
+	var leaked *tampv1.Token
+	for i := 0; l.leader.admit(by(leaker, beginIngest("a"))) == nil; i++ {
+		leaked = apply(by(leaker, beginIngest(tables[i%len(tables)]))).GetLease().GetToken()
+	}
+	if reason := l.leader.admit(by(leaker, beginIngest("t"))).GetRefusal().GetReason(); !strings.Contains(reason, "this client holds") {
+		t.Errorf("the client that leaks got %q", reason)
+	}
+	if refusal := l.leader.admit(by(other, beginIngest("a"))); refusal != nil {
+		t.Errorf("another client got %v", refusal)
+	}
+	renew := &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: leaked}}}
+	if outcome := apply(by(other, renew)); outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_RENEWED {
+		t.Errorf("a lease that was passed to another client got %v", outcome)
+	}
+}

@@ -39,7 +39,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 		calls, places = append(calls, call), append(places, i)
 	}
 	if len(calls) > 0 {
-		outcomes, err := s.exchange(ctx, caller.Owner, calls)
+		outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
 		if err != nil {
 			return nil, err
 		}

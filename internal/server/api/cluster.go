@@ -40,12 +40,14 @@ func (s *Service) checkCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if named != genesis.ClusterId {
-			return statusOfRefusal(&tampv1.Refusal{
-				Code: tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER, Successor: genesis.Succeeds(named),
-				Reason: fmt.Sprintf("this node is not in the client's cluster, %s; correct the addresses, or restart the client if its cluster was replaced", text),
-			})
+		if named == genesis.ClusterId {
+			continue
 		}
+		reason := fmt.Sprintf("this node is not in the client's cluster, %s; correct the addresses, or restart the client if its cluster was replaced", text)
+		if named == 0 {
+			reason = "the client has found no cluster that has most of its addresses; if this node's is the right one, give only its addresses"
+		}
+		return statusOfRefusal(&tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER, Successor: genesis.Succeeds(named), Reason: reason})
 	}
 	return nil
 }

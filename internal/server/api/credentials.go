@@ -196,6 +196,9 @@ func (s *Service) credentialsOf(ctx context.Context, id uint32, req *tampv1.List
 // ownCredentials returns nil if this node has no replica, or cannot confirm it.
 func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.ListCredentialsRequest) (list *tampv1.CredentialList) {
 	_ = s.node.Read(ctx, id, func(c *catalog.Catalog) {
+		if s.awaitsRevocations(c) {
+			return
+		}
 		if list = c.Credentials(); list == nil || list.Stamp == req.KnownStamp {
 			list = &tampv1.CredentialList{Stamp: list.GetStamp()}
 		}
@@ -206,6 +209,16 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.
 func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.CredentialList) {
 	// Without a replica, or before it has loaded, there is no list.
-	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) { list = c.Credentials() })
+	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) {
+		if !s.awaitsRevocations(c) {
+			list = c.Credentials()
+		}
+	})
 	return list
+}
+
+// awaitsRevocations reports whether a shard has kept its backup's credentials, and has yet to read from the store
+// which of them were revoked after that backup. Until it has, it vouches for none, and their holders are told to retry.
+func (s *Service) awaitsRevocations(c *catalog.Catalog) bool {
+	return s.node.Genesis().GetKeepCredentials() && c.LostHistory() && !c.EverStamped()
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +34,7 @@ type session struct {
 	stream  tampv1.Tamp_SessionServer
 	shards  uint32
 	caller  access.Caller
+	owner   uint64
 	door    *node.Session
 	// Each holds at most one signal: the writer has work; the reader may have room.
 	work, room chan struct{}
@@ -89,7 +89,7 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		return err
 	}
 	se := &session{
-		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()),
+		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()), owner: ownerOf(stream.Context()),
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		open: make(map[uint64]weight),
 	}
@@ -101,7 +101,7 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		return badRequest(errors.New("the first request of a session needs a random non-zero session number"))
 	}
 	se.mu.Lock() // The door may deliver before OpenSession has returned.
-	se.door, err = s.node.OpenSession(first.session, se.caller.Owner, se.deliver)
+	se.door, err = s.node.OpenSession(first.session, se.owner, se.deliver)
 	se.mu.Unlock()
 	if err != nil {
 		return statusOfFault(err)
@@ -116,9 +116,6 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 	}()
 	return se.write()
 }
-
-// ownerOf names the caller's credential.
-func ownerOf(ctx context.Context) uint64 { return access.CallerOf(ctx).Owner }
 
 // A request is what the reader has made of one from the client. It is good until the next is received.
 type request struct {
@@ -241,7 +238,7 @@ func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
 	}
 	se.mu.Unlock()
 	if closed {
-		se.service.handBack(se.caller.Owner, outcomes)
+		se.service.handBack(se.owner, outcomes)
 	}
 	signal(se.work)
 }
@@ -294,7 +291,7 @@ func (se *session) send(batch *queue) error {
 		}
 		responses.Put(r)
 		if err != nil {
-			se.service.handBack(se.caller.Owner, outcomes)
+			se.service.handBack(se.owner, outcomes)
 			return err
 		}
 		if refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]; len(refused)+len(outcomes) == 0 {
@@ -310,7 +307,7 @@ func (se *session) close() {
 	unsent := se.queued.outcomes
 	se.queued = queue{}
 	se.mu.Unlock()
-	se.service.handBack(se.caller.Owner, unsent)
+	se.service.handBack(se.owner, unsent)
 }
 
 func signal(c chan<- struct{}) {

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -55,6 +57,17 @@ func (s *listingShares) count(holders []string, n int) {
 			delete(s.held, holder)
 		}
 	}
+}
+
+// ownerOf names the caller's credential or, if the cluster has none, the caller itself.
+func ownerOf(ctx context.Context) uint64 {
+	if credential := access.CallerOf(ctx).Owner; credential != 0 {
+		return credential
+	}
+	if names := metadata.ValueFromIncomingContext(ctx, tampv1.ClientHeader); len(names) > 0 {
+		return wire.AnonymousOwner(xxhash.Sum64String(names[0]))
+	}
+	return wire.AnonymousOwner(xxhash.Sum64String(clientOf(ctx)))
 }
 
 // clientOf names a caller by its connection or, if it came through the HTTP gateway, by its host.

@@ -2,9 +2,16 @@ package api
 
 import (
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestWhoeverFillsTheListingsIsTheOneRefused(t *testing.T) {
@@ -37,5 +44,15 @@ func TestACertificatesExpiryIsAnnouncedAMonthBefore(t *testing.T) {
 	}
 	if warning := c.Warning(c.Expiry.AddDate(0, 0, -29)); !strings.Contains(warning, "tls.crt") || !strings.Contains(warning, "2030-03-01") {
 		t.Errorf("got %q", warning)
+	}
+}
+
+func TestClientsWithoutCredentialsAreToldApartByNameOrElseByAddress(t *testing.T) {
+	owner := func(port int, name ...string) uint64 {
+		ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}})
+		return ownerOf(metadata.NewIncomingContext(ctx, metadata.MD{tampv1.ClientHeader: name}))
+	}
+	if owner(1, "a") != owner(2, "a") || owner(1, "a") == owner(1, "b") || owner(1) == owner(2) || wire.CredentialOf(owner(1)) != 0 {
+		t.Errorf("the owners are %x", []uint64{owner(1, "a"), owner(2, "a"), owner(1, "b"), owner(1), owner(2)})
 	}
 }

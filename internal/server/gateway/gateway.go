@@ -34,11 +34,15 @@ func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithErrorHandler(writeError),
 		// Authorization is passed on regardless of this.
-		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) { return name, strings.EqualFold(name, tampv1.ClusterHeader) }),
+		runtime.WithIncomingHeaderMatcher(ownHeaders),
 		runtime.WithOutgoingHeaderMatcher(noHeader),
 	)
 	err := routes.RegisterTampHandlerClient(context.Background(), mux, tampv1.NewTampClient(strictConn{conn}))
 	return http.MaxBytesHandler(trackInput(mux), maxBodyBytes), err
+}
+
+func ownHeaders(name string) (string, bool) {
+	return name, strings.EqualFold(name, tampv1.ClusterHeader) || strings.EqualFold(name, tampv1.ClientHeader)
 }
 
 func noHeader(string) (string, bool) { return "", false }

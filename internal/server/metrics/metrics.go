@@ -53,6 +53,9 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	s.gauge("ready", "1 if this node is fit to serve, as /readyz says.", one(status.Unfit == ""))
 	s.gauge("sessions", "Client sessions at this node's door.", float64(status.Sessions))
 	s.gauge("idle_slots", "Polls that wait at this node's door.", float64(status.WaitingSlots))
+	s.gauge("rationing", "1 if this node's door rations new ingests, because their leaders are short of CPU.", one(status.Rationing))
+	s.gauge("rationed_calls_waiting", "Requests for new ingests that wait for that ration.", float64(status.RationedCallsWaiting))
+	s.counter("rationed_calls", "Requests for new ingests that the ration has delayed.", status.RationedCalls)
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires, or 0.", float64(status.CertificateExpiryUnix))
 	for _, r := range status.Resources {
 		s.with("resource", r.Name).gauge("resource_used_bytes", "The memory or disk in use.", float64(r.UsedBytes))

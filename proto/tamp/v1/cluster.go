@@ -9,6 +9,13 @@ import (
 // A node of another cluster refuses the call.
 const ClusterHeader = "tamp-cluster"
 
+// ClientHeader is an optional gRPC or HTTP header with any text that is unique to one client. A cluster without
+// credentials divides its limit on leases between clients, and tells them apart by this, or else by their addresses.
+const ClientHeader = "tamp-client"
+
+// LocalCluster is the addresses of the nodes that "tamp up" starts, and the default of every command.
+const LocalCluster = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
 // FormatClusterID returns a cluster's id as 16 hex digits.
 func FormatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }
 

@@ -1210,9 +1210,14 @@ type NodeStatus struct {
 	// When the first of this node's certificates expires, in Unix seconds. 0 if it is not secured.
 	CertificateExpiryUnix int64 `protobuf:"varint,92,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
 	// The newest that this node knows. Unset before init.
-	Placement     *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// True while this node's door rations new ingests, because their leaders are short of CPU.
+	Rationing bool `protobuf:"varint,180,opt,name=rationing,proto3" json:"rationing,omitempty"`
+	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
+	RationedCallsWaiting uint64 `protobuf:"varint,181,opt,name=rationed_calls_waiting,json=rationedCallsWaiting,proto3" json:"rationed_calls_waiting,omitempty"`
+	RationedCalls        uint64 `protobuf:"varint,182,opt,name=rationed_calls,json=rationedCalls,proto3" json:"rationed_calls,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1397,6 +1402,27 @@ func (x *NodeStatus) GetPlacement() *Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetRationing() bool {
+	if x != nil {
+		return x.Rationing
+	}
+	return false
+}
+
+func (x *NodeStatus) GetRationedCallsWaiting() uint64 {
+	if x != nil {
+		return x.RationedCallsWaiting
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRationedCalls() uint64 {
+	if x != nil {
+		return x.RationedCalls
+	}
+	return 0
 }
 
 // Something of which a node keeps a reserve.
@@ -2223,7 +2249,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa5\x06\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa3\a\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2250,7 +2276,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\tresources\x18[ \x03(\v2\x11.tamp.v1.ResourceR\tresources\x126\n" +
 	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"^\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x1d\n" +
+	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
+	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
+	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
 	"\bResource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -953,6 +953,32 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RationedCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RationedCalls))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.RationedCallsWaiting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RationedCallsWaiting))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Rationing {
+		i--
+		if m.Rationing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Placement != nil {
 		size, err := m.Placement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2285,6 +2311,15 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Placement != nil {
 		l = m.Placement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rationing {
+		n += 3
+	}
+	if m.RationedCallsWaiting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RationedCallsWaiting))
+	}
+	if m.RationedCalls != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RationedCalls))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5592,6 +5627,64 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rationing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rationing = bool(v != 0)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RationedCallsWaiting", wireType)
+			}
+			m.RationedCallsWaiting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RationedCallsWaiting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RationedCalls", wireType)
+			}
+			m.RationedCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RationedCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
