@@ -202,7 +202,7 @@ type Snapshot struct {
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The timeline of the last override entry that it includes.
-	Timeline      uint64 `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Era           uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,17 +265,17 @@ func (x *Snapshot) GetBytes() uint64 {
 	return 0
 }
 
-func (x *Snapshot) GetTimeline() uint64 {
+func (x *Snapshot) GetEra() uint64 {
 	if x != nil {
-		return x.Timeline
+		return x.Era
 	}
 	return 0
 }
 
-// One member's time from one recovery to the next. A higher number supersedes a lower.
+// One member's time from one recovery to the next. A higher generation supersedes a lower.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -311,9 +311,9 @@ func (*Generation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Generation) GetNumber() uint64 {
+func (x *Generation) GetGeneration() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Generation
 	}
 	return 0
 }
@@ -335,7 +335,7 @@ type DiskState struct {
 	Snapshot *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Origin   Origin    `protobuf:"varint,5,opt,name=origin,proto3,enum=tamp.wire.Origin" json:"origin,omitempty"`
 	// The latest generation known of each member, this one included, by rising member id.
-	Generations []*Generation `protobuf:"bytes,6,rep,name=generations,proto3" json:"generations,omitempty"`
+	Lives []*Generation `protobuf:"bytes,6,rep,name=lives,proto3" json:"lives,omitempty"`
 	// This write's marker, and the one that it replaces. Both are unset during recovery.
 	Marker         *SyncMarker `protobuf:"bytes,7,opt,name=marker,proto3" json:"marker,omitempty"`
 	PreviousMarker *SyncMarker `protobuf:"bytes,8,opt,name=previous_marker,json=previousMarker,proto3" json:"previous_marker,omitempty"`
@@ -408,9 +408,9 @@ func (x *DiskState) GetOrigin() Origin {
 	return Origin_ORIGIN_EMPTY
 }
 
-func (x *DiskState) GetGenerations() []*Generation {
+func (x *DiskState) GetLives() []*Generation {
 	if x != nil {
-		return x.Generations
+		return x.Lives
 	}
 	return nil
 }
@@ -1210,24 +1210,26 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"z\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"p\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x04R\btimeline\":\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\x04R\x03era\"B\n" +
 	"\n" +
-	"Generation\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xcf\x02\n" +
+	"Generation\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc3\x02\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12/\n" +
 	"\bsnapshot\x18\x04 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\x12)\n" +
-	"\x06origin\x18\x05 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x127\n" +
-	"\vgenerations\x18\x06 \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12-\n" +
+	"\x06origin\x18\x05 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x12+\n" +
+	"\x05lives\x18\x06 \x03(\v2\x15.tamp.wire.GenerationR\x05lives\x12-\n" +
 	"\x06marker\x18\a \x01(\v2\x15.tamp.wire.SyncMarkerR\x06marker\x12>\n" +
 	"\x0fprevious_marker\x18\b \x01(\v2\x15.tamp.wire.SyncMarkerR\x0epreviousMarker\"6\n" +
 	"\n" +
@@ -1327,7 +1329,7 @@ var file_internal_wire_replica_proto_goTypes = []any{
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	3,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
 	0,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
-	4,  // 2: tamp.wire.DiskState.generations:type_name -> tamp.wire.Generation
+	4,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Generation
 	6,  // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
 	6,  // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
 	4,  // 5: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation

@@ -142,8 +142,8 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Timeline != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timeline))
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -207,8 +207,8 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Number != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -265,9 +265,9 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if len(m.Generations) > 0 {
-		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Lives) > 0 {
+		for iNdEx := len(m.Lives) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1116,8 +1116,8 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
-	if m.Timeline != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timeline))
+	if m.Era != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1129,8 +1129,8 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Number != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.Nonce != 0 {
 		n += 9
@@ -1161,8 +1161,8 @@ func (m *DiskState) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
-	if len(m.Generations) > 0 {
-		for _, e := range m.Generations {
+	if len(m.Lives) > 0 {
+		for _, e := range m.Lives {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1807,9 +1807,9 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
 			}
-			m.Timeline = 0
+			m.Era = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1819,7 +1819,7 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Timeline |= uint64(b&0x7F) << shift
+				m.Era |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1877,9 +1877,9 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
 			}
-			m.Number = 0
+			m.Generation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1889,7 +1889,7 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Number |= uint64(b&0x7F) << shift
+				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2069,7 +2069,7 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2096,8 +2096,8 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Generations = append(m.Generations, &Generation{})
-			if err := m.Generations[len(m.Generations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lives = append(m.Lives, &Generation{})
+			if err := m.Lives[len(m.Lives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -15,7 +15,7 @@ type Generations []*wire.Generation
 
 // CompareGenerations orders generations. The nonce makes the order total, so two cannot both be the latest.
 func CompareGenerations(a, b *wire.Generation) int {
-	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetNonce(), b.GetNonce()))
+	return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetNonce(), b.GetNonce()))
 }
 
 // NewGenerations returns the generations of a group of the given size, starting from those on the disk.
@@ -39,5 +39,5 @@ func (l Generations) Learn(member int, generation *wire.Generation) bool {
 
 // Begin gives a member a generation that supersedes the one known.
 func (l Generations) Begin(member int, nonce uint64) {
-	l[member] = &wire.Generation{Number: l[member].GetNumber() + 1, Nonce: nonce}
+	l[member] = &wire.Generation{Generation: l[member].GetGeneration() + 1, Nonce: nonce}
 }

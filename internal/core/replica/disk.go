@@ -97,7 +97,7 @@ func (r *Replica) nextWrite() *Write {
 		Entries: entriesToWire(l.after(max(l.handed, l.snapshot.GetIndex()), math.MaxUint64)),
 		State: &wire.DiskState{
 			Term: l.term, Vote: l.vote, Commit: l.commit, Snapshot: l.snapshot,
-			Origin: r.origin, Generations: slices.Clone(r.generations),
+			Origin: r.origin, Lives: slices.Clone(r.generations),
 		},
 	}
 	if r.census == nil {

@@ -216,7 +216,7 @@ func TestAReplacedMachineThatReturnsMustRecover(t *testing.T) {
 func TestMessagesFromBeforeARecoveryAreRefused(t *testing.T) {
 	w := running(t, 1, 3)
 	n, leader := w.nodes[1], w.leader()
-	generations := n.disk.state.GetGenerations()
+	generations := n.disk.state.GetLives()
 	late := &wire.ReplicaMessage{From: generations[1], To: generations[0], Body: &wire.ReplicaMessage_Raft{
 		Raft: &wire.RaftMessage{Type: int32(pb.MsgHeartbeat), Term: 100},
 	}}
@@ -242,6 +242,6 @@ func TestABootMovesTheMarkerBeforeItReliesOnTheDisk(t *testing.T) {
 	n.disk.apply(landed)
 	n.start()
 	w.run(time.Second)
-	w.require(t, !n.recovering() && n.disk.state.GetGenerations()[1] == before.state.GetGenerations()[1], "a disk one write ahead was not trusted")
+	w.require(t, !n.recovering() && n.disk.state.GetLives()[1] == before.state.GetLives()[1], "a disk one write ahead was not trusted")
 	w.require(t, !recovery.Intact(before.state, n.marker), "the marker still vouches for a disk that lacks an acknowledged entry")
 }

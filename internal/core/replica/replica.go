@@ -83,7 +83,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r := &Replica{
 		cfg: cfg, env: env, machine: m,
 		random:      rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
-		generations: recovery.NewGenerations(len(cfg.Members), state.GetGenerations()),
+		generations: recovery.NewGenerations(len(cfg.Members), state.GetLives()),
 		origin:      state.GetOrigin(),
 		log:         memoryLog{members: cfg.Members, term: state.GetTerm(), vote: state.GetVote()},
 	}
@@ -99,7 +99,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.log.commit = max(r.log.commit, state.GetCommit())
 	r.log.handed = r.log.last().Index
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
-	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetTimeline()}
+	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetEra()}
 	r.reads.batch = r.random.Uint64()
 	if r.log.snapshot != nil {
 		m.Restore(boot.Snapshot)

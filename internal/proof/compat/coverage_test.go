@@ -26,6 +26,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.Command.claim",
 	// A member in these states serves nothing until it has recovered.
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
+	// A fixture has one member, whose seats have nowhere to move.
+	"tamp.wire.Identity.placement",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

@@ -113,7 +113,7 @@ func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, 
 	state.Commit = state.Snapshot.Index + uint64(len(boot.Entries))
 	if shard == 1 {
 		state.Term, w.DropThrough = recovery.OverrideTerm(state.Term, 0), state.Commit
-		state.Snapshot.Index, state.Snapshot.Term, state.Snapshot.Timeline = state.Commit, state.Term, recovery.Timeline(state.Term)
+		state.Snapshot.Index, state.Snapshot.Term, state.Snapshot.Era = state.Commit, state.Term, recovery.Timeline(state.Term)
 	}
 	for _, entry := range s.entries {
 		kind := byte(commandsEntry)
