@@ -48,7 +48,7 @@ func impurities(files *token.FileSet, file *ast.File) []string {
 	imported := map[string]string{}
 	for _, spec := range file.Imports {
 		importPath, _ := strconv.Unquote(spec.Path.Value)
-		if importPath != "net/url" && under(importPath, "net", "os", "sync", "syscall", "context", "crypto/rand", "hash/maphash", "golang.org/x/sync", "golang.org/x/sys",
+		if importPath != "net/url" && importPath != "sync" && under(importPath, "net", "os", "sync", "syscall", "context", "crypto/rand", "hash/maphash", "golang.org/x/sync", "golang.org/x/sys",
 			"google.golang.org/grpc", "github.com/cockroachdb/pebble") {
 			report(spec, "imports "+importPath)
 		}
@@ -70,6 +70,8 @@ func impurities(files *token.FileSet, file *ast.File) []string {
 			owner, ok := node.X.(*ast.Ident)
 			switch {
 			case !ok:
+			case imported[owner.Name] == "sync" && node.Sel.Name != "OnceValue": // Which caller works out a fixed value changes nothing.
+				report(node, "uses sync."+node.Sel.Name)
 			case imported[owner.Name] == "time" && slices.Contains(clock, node.Sel.Name):
 				report(node, "reads the clock")
 			case under(imported[owner.Name], "math/rand") && !slices.Contains(seeded, node.Sel.Name):

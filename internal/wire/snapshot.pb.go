@@ -809,7 +809,7 @@ type SavedMark struct {
 	Cells    *v1.Cells              `protobuf:"bytes,1,opt,name=cells,proto3" json:"cells,omitempty"`
 	Through  uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	LastHold uint64                 `protobuf:"varint,3,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
-	// Packed: the place from which tidying goes on, then the place and the origin of the run that replaced these.
+	// Packed: the place from which tidying goes on, then where the files that replaced these are.
 	Places        []byte `protobuf:"bytes,4,opt,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -877,9 +877,9 @@ type Producer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// What its first and its latest commit held. Unset if that was at level 0, or before an import.
-	First         *CommitSummary `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
-	Latest        *CommitSummary `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Packed summaries of its first commit and of its latest ones, newest first: see the catalog's producers.go.
+	First         []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Recent        []byte `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,78 +928,18 @@ func (x *Producer) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Producer) GetFirst() *CommitSummary {
+func (x *Producer) GetFirst() []byte {
 	if x != nil {
 		return x.First
 	}
 	return nil
 }
 
-func (x *Producer) GetLatest() *CommitSummary {
+func (x *Producer) GetRecent() []byte {
 	if x != nil {
-		return x.Latest
+		return x.Recent
 	}
 	return nil
-}
-
-type CommitSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	Digest        *uint64                `protobuf:"fixed64,2,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
-	ColumnDigest  *uint64                `protobuf:"fixed64,3,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitSummary) Reset() {
-	*x = CommitSummary{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitSummary) ProtoMessage() {}
-
-func (x *CommitSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitSummary.ProtoReflect.Descriptor instead.
-func (*CommitSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *CommitSummary) GetRows() uint64 {
-	if x != nil {
-		return x.Rows
-	}
-	return 0
-}
-
-func (x *CommitSummary) GetDigest() uint64 {
-	if x != nil && x.Digest != nil {
-		return *x.Digest
-	}
-	return 0
-}
-
-func (x *CommitSummary) GetColumnDigest() uint64 {
-	if x != nil && x.ColumnDigest != nil {
-		return *x.ColumnDigest
-	}
-	return 0
 }
 
 type HeldGarbage struct {
@@ -1012,7 +952,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +964,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +977,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1075,7 +1015,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1027,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1040,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -1209,7 +1149,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1161,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1174,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -1346,7 +1286,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1298,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1311,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1456,7 +1396,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1408,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1421,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1526,7 +1466,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1478,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1491,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1652,7 +1592,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1604,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1617,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1727,7 +1667,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1679,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1692,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1859,18 +1799,12 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1b\n" +
 	"\tlast_hold\x18\x03 \x01(\x04R\blastHold\x12\x16\n" +
-	"\x06places\x18\x04 \x01(\fR\x06places\"\x9c\x01\n" +
+	"\x06places\x18\x04 \x01(\fR\x06places\"h\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
-	"\x05first\x18\x03 \x01(\v2\x18.tamp.wire.CommitSummaryR\x05first\x120\n" +
-	"\x06latest\x18\x04 \x01(\v2\x18.tamp.wire.CommitSummaryR\x06latest\"\x87\x01\n" +
-	"\rCommitSummary\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1b\n" +
-	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12(\n" +
-	"\rcolumn_digest\x18\x03 \x01(\x06H\x01R\fcolumnDigest\x88\x01\x01B\t\n" +
-	"\a_digestB\x10\n" +
-	"\x0e_column_digest\"=\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12\x16\n" +
+	"\x06recent\x18\x04 \x01(\fR\x06recent\"=\n" +
 	"\vHeldGarbage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xe7\x02\n" +
@@ -1967,7 +1901,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1978,57 +1912,54 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*ForcedMerge)(nil),       // 6: tamp.wire.ForcedMerge
 	(*SavedMark)(nil),         // 7: tamp.wire.SavedMark
 	(*Producer)(nil),          // 8: tamp.wire.Producer
-	(*CommitSummary)(nil),     // 9: tamp.wire.CommitSummary
-	(*HeldGarbage)(nil),       // 10: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 11: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 12: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 13: tamp.wire.Trouble
-	(*Blame)(nil),             // 14: tamp.wire.Blame
-	(*SavedLease)(nil),        // 15: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 16: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 17: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 18: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 19: tamp.v1.CredentialList
-	(*Backups)(nil),           // 20: tamp.wire.Backups
-	(*Stamps)(nil),            // 21: tamp.wire.Stamps
-	(*Divergence)(nil),        // 22: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 23: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 24: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 25: tamp.v1.Cells
-	(*Part)(nil),              // 26: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 27: tamp.v1.ReleaseCause
+	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 10: tamp.wire.SavedJob
+	(*SavedMerge)(nil),        // 11: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 12: tamp.wire.Trouble
+	(*Blame)(nil),             // 13: tamp.wire.Blame
+	(*SavedLease)(nil),        // 14: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 15: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 16: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 17: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 18: tamp.v1.CredentialList
+	(*Backups)(nil),           // 19: tamp.wire.Backups
+	(*Stamps)(nil),            // 20: tamp.wire.Stamps
+	(*Divergence)(nil),        // 21: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 22: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 23: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 24: tamp.v1.Cells
+	(*Part)(nil),              // 25: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 26: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	18, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	19, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	17, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	18, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
 	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	20, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	21, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	12, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	16, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	22, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	19, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	20, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	11, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	21, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
 	3,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	23, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	22, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
 	8,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	10, // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	24, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	9,  // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	23, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
 	6,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
 	7,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	25, // 16: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	25, // 17: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	9,  // 18: tamp.wire.Producer.first:type_name -> tamp.wire.CommitSummary
-	9,  // 19: tamp.wire.Producer.latest:type_name -> tamp.wire.CommitSummary
-	13, // 20: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	26, // 21: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	27, // 22: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	14, // 23: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 24: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 16: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	24, // 17: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	12, // 18: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	25, // 19: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	26, // 20: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	13, // 21: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 22: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -2039,14 +1970,13 @@ func file_internal_wire_snapshot_proto_init() {
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_log_proto_init()
 	file_internal_wire_stamp_proto_init()
-	file_internal_wire_snapshot_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,7 +48,12 @@ func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*ta
 	)
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(c.env.Parallel(parallelChecks))
+	seen := map[string]bool{} // All the removals of one commit that replaced cells have the same outputs.
 	for _, output := range outputs {
+		if seen[output.Path] {
+			continue
+		}
+		seen[output.Path] = true
 		checks.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err

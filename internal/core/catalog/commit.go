@@ -81,7 +81,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin) {
 	t, output := j.Table, j.output()
 	c.endJob(j)
-	c.discard(t, in, output, from)
+	c.discard(t, in, Successor{From: from, At: output})
 	if j.merge != nil {
 		c.commitPart(j, files)
 		return

@@ -36,8 +36,10 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	if t.dropped {
 		return outcome
 	}
-	if req.GetIfEmpty() && t.size.files > 0 {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q is no longer empty, so it was not dropped", req.GetTable())
+	if req.GetIfEmpty() {
+		if refusal := t.judgeEmpty("is no longer empty, so it was not dropped"); refusal != nil {
+			return refusal
+		}
 	}
 	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
 	if t.deletingPaused {

@@ -16,6 +16,9 @@ type Garbage struct {
 	incarnation uint32
 	dueBeforeMs int64
 	oldestPin   uint64
+	// The outputs that were last looked up, and their token.
+	outputs     []*tampv1.File
+	outputsFrom Origin
 }
 
 // A Removal is the files that one change removed from a table.
@@ -143,15 +146,13 @@ func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
 			removal.Paths = append(removal.Paths, g.image.path(from, name))
 		}
 	}
-	if r.output.Position == 0 {
-		return removal // No job replaced these files.
+	// One commit's removals are side by side, and its files may take a long search.
+	if r.by.From != g.outputsFrom {
+		g.outputs, g.outputsFrom = nil, r.by.From
+		g.image.runs.LiveFiles(r.by, func(f *File) {
+			g.outputs = append(g.outputs, &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes})
+		})
 	}
-	if run, ok := g.image.runs.AtOrBefore(r.output); ok {
-		for f := range run.EachFile() {
-			if f.Origin == r.from {
-				removal.Outputs = append(removal.Outputs, &tampv1.File{Path: g.image.path(r.from, f.Name), Bytes: f.Bytes})
-			}
-		}
-	}
+	removal.Outputs = g.outputs
 	return removal
 }

@@ -59,17 +59,17 @@ func (l *leavingRuns) see(f *File) {
 	}
 }
 
-// discard makes garbage of runs. If a job replaced them, from is its token, and output its run's place.
-func (c *Catalog) discard(t *Table, runs *leavingRuns, output Place, from Origin) {
+// discard makes garbage of runs. They are deleted only once their successor's files are in the store.
+func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
 	if runs.garbage < runs.files {
-		c.keepForBackups(t, runs, output, from)
+		c.keepForBackups(t, runs, by)
 	}
 	if runs.garbage > 0 {
 		c.touch(t)
 		t.garbage.files += runs.garbage
 		t.garbage.bytes += runs.garbageBytes
 		c.gauges.garbage += int64(runs.garbage)
-		c.endGarbage(t, append(c.beginGarbage(runs.garbageBytes, output, from), runs.names...))
+		c.endGarbage(t, append(c.beginGarbage(runs.garbageBytes, by), runs.names...))
 	}
 }
 
@@ -81,10 +81,10 @@ func (c *Catalog) dueBeforeMs() int64 {
 }
 
 // beginGarbage returns a record without its files.
-func (c *Catalog) beginGarbage(bytes uint64, output Place, from Origin) []byte {
+func (c *Catalog) beginGarbage(bytes uint64, by Successor) []byte {
 	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), bytes)
 	b = binary.AppendUvarint(b, c.lastCounter)
-	return runstore.AppendOrigin(runstore.AppendPlace(b, output), from)
+	return runstore.AppendSuccessor(b, by)
 }
 
 func (c *Catalog) endGarbage(t *Table, record []byte) {

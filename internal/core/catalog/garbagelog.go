@@ -15,7 +15,7 @@ const garbageChunkBytes = 64 << 10
 // A garbageLog holds a table's replaced files until they are deleted. It has a packed record for
 // each removal, in order:
 //
-//	length, time of removal, bytes, stamp, output's place, output's origin, then for each file: origin, name
+//	length, time of removal, bytes, stamp, successor, then for each file: origin, name
 //
 // Images share its slices, so they are only appended to or replaced.
 type garbageLog struct {
@@ -35,15 +35,14 @@ type garbageRecord struct {
 	removedMs int64
 	bytes     uint64
 	// The last token issued before the removal. A pin up to this one may have listed the files.
-	stamp  uint64
-	output Place
-	from   Origin // Of the output.
-	names  string
+	stamp uint64
+	by    Successor
+	names string
 }
 
 func parseGarbage(body string) garbageRecord {
 	r := runstore.NewReader(body)
-	g := garbageRecord{removedMs: r.Varint(), bytes: r.Uvarint(), stamp: r.Uvarint(), output: r.Place(), from: r.Origin()}
+	g := garbageRecord{removedMs: r.Varint(), bytes: r.Uvarint(), stamp: r.Uvarint(), by: r.Successor()}
 	g.names = r.Rest()
 	return g
 }

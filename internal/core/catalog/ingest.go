@@ -72,8 +72,8 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.GetRuns(), from)
-	if req.GetReplace() != nil && req.GetRuns() != "" {
-		t.runs.FlushCell(runstore.FirstCell(req.GetRuns())) // The collector looks for this run in the tree.
+	if req.GetReplace() != nil {
+		t.runs.FlushAll() // The collector looks for these runs in the tree.
 	}
 	return nil
 }

@@ -16,18 +16,18 @@ const releaseStepItems = 8192
 type keptRuns struct {
 	// A run is named by every backup from the first after its commit to the last before its removal.
 	first, last uint64
-	// The output's place and origin, as discard was given them, then the runs, without keys or blobs.
+	// Their successor, then the runs, without keys or blobs.
 	record string
 }
 
-func (k keptRuns) parse() (output Place, from Origin, packed string) {
+func (k keptRuns) parse() (by Successor, packed string) {
 	r := runstore.NewReader(k.record)
-	output, from = r.Place(), r.Origin()
-	return output, from, r.Rest()
+	by = r.Successor()
+	return by, r.Rest()
 }
 
 func (k keptRuns) files(yield func(Origin, string) bool) {
-	_, _, packed := k.parse()
+	_, packed := k.parse()
 	for run := range runstore.Each(packed) {
 		for f := range run.EachFile() {
 			if !yield(f.Origin, f.Name) {
@@ -45,7 +45,7 @@ func (k keptRuns) count() (n int64) {
 }
 
 func (k keptRuns) bytes() (bytes uint64) {
-	_, _, packed := k.parse()
+	_, packed := k.parse()
 	for run := range runstore.Each(packed) {
 		bytes += run.Bytes
 	}
@@ -96,7 +96,7 @@ func inBackup(holds []*wire.BackupHold, from Origin) bool {
 }
 
 // keepForBackups keeps the files that a backup names, of those leaving a table.
-func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, output Place, from Origin) {
+func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 	packed, holds := runs.packed, runs.holds
 	k, record := keptRuns{last: holds[len(holds)-1].Number}, c.buf[:0]
 	for run := range runstore.Each(packed) {
@@ -107,7 +107,7 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, output Place, from
 			oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], f.Origin) })
 			if first := holds[oldest].Number; first != k.first {
 				c.addKept(t, k, record)
-				k.first, record = first, runstore.AppendOrigin(runstore.AppendPlace(record[:0], output), from)
+				k.first, record = first, runstore.AppendSuccessor(record[:0], by)
 			}
 			// Each is kept as a run of its own, with only its origin, name and size.
 			slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
@@ -168,8 +168,8 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 			stay = append(stay, k)
 			continue
 		}
-		output, from, packed := k.parse()
-		c.discard(t, c.leavingRuns.read(packed, nil), output, from)
+		by, packed := k.parse()
+		c.discard(t, c.leavingRuns.read(packed, nil), by)
 		files += int(k.count())
 		c.touch(t)
 		t.keptBytes -= k.bytes()

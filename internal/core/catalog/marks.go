@@ -14,7 +14,7 @@ import (
 // live, until tidying makes them garbage. Each entry tidies a bounded amount, so a small drop is over in its own entry.
 //
 // Later runs have higher positions, so the marked runs of a cell are always its oldest. A table's marks are tidied in
-// order, and never withdrawn. Until they are gone, the table's totals still count the runs under them.
+// order, and never withdrawn. totals.go keeps their runs out of what readers are told.
 
 const (
 	// An entry tidies about this many runs, which takes a millisecond or two.
@@ -52,6 +52,7 @@ func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
 	c.raiseVersion(t)
 	t.history.restart(t.version) // Nobody knows yet which cells have changed, so followers list again.
 	t.runs.Marks = append(slices.Clip(t.runs.Marks), m)
+	t.noteMarks()
 	c.tidying.Set(t.table, t)
 }
 
@@ -66,6 +67,7 @@ func (c *Catalog) tidy() {
 		}
 		t.runs.Marks = marks
 		if len(marks) == 0 {
+			t.marked = markedRuns{}
 			c.tidying.Delete(t.table)
 			c.noteIfSpent(t)
 		}
@@ -109,10 +111,13 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			holds := c.backups.inForce()
 			named, _ := findHold(holds, m.LastHold+1)
 			runs := c.leavingRuns.read(string(packed), holds[:named])
-			c.discard(t, runs, m.Output, m.From)
+			c.discard(t, runs, m.Successor)
 			t.runs.Splice(first, last, "")
 			runs.overlaidRows = counter.OverlaidRows
 			c.setSize(t, t.size.minus(runs.size), t.pairs-counter.Pairs)
+			if !listed {
+				t.marked.tidied = t.marked.tidied.plus(tally{runs.size, counter.Pairs})
+			}
 		}
 	}
 	return true
@@ -120,7 +125,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 
 func saveMarks(marks []runstore.Mark) (saved []*wire.SavedMark) {
 	for _, m := range marks {
-		places := runstore.AppendOrigin(runstore.AppendPlace(runstore.AppendPlace(nil, m.Next), m.Output), m.From)
+		places := runstore.AppendSuccessor(runstore.AppendPlace(nil, m.Next), m.Successor)
 		saved = append(saved, &wire.SavedMark{Cells: m.Cells, Through: uint64(m.Through), LastHold: m.LastHold, Places: places})
 	}
 	return saved
@@ -131,8 +136,11 @@ func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
 		r := runstore.NewReader(string(saved.GetPlaces()))
 		t.runs.Marks = append(t.runs.Marks, runstore.Mark{
 			Cells: clone(saved.GetCells()), Through: Position(saved.GetThrough()), LastHold: saved.GetLastHold(),
-			Next: r.Place(), Output: r.Place(), From: r.Origin(),
+			Next: r.Place(), Successor: r.Successor(),
 		})
+	}
+	if t.Tidying() {
+		t.noteMarks()
 		c.tidying.Set(t.table, t)
 	}
 }

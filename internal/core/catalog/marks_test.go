@@ -37,6 +37,24 @@ func commitOf(req *tampv1.CommitRequest) *wire.Command {
 	return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
 }
 
+// checkTotals compares what readers are told of a table with its live runs.
+func checkTotals(t *testing.T, table *Table) {
+	var live []Run
+	for run := range table.Runs {
+		live = append(live, *run)
+	}
+	want, pairs := table.measureRuns(live)
+	var described Descriptions
+	onTheLoop := described.Add(table, table.Info())
+	described.Finish()
+	for _, info := range []*tampv1.Table{onTheLoop, table.Image().Info()} {
+		got := size{info.GetRuns(), info.GetFiles(), info.GetBytes(), info.GetRows(), info.GetUntimedRuns(), info.GetOverlaidRows()}
+		if got != want || info.GetBacklogRuns() != uint64(pairs) {
+			t.Fatalf("the totals are %+v and a backlog of %d, not %+v and %d", got, info.GetBacklogRuns(), want, pairs)
+		}
+	}
+}
+
 func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 	marked := 0
 	for seed := range uint64(4) {
@@ -75,9 +93,13 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 			if listed, _ := liveIn(c.Catalog); !slices.Equal(slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(live))) {
 				t.Fatalf("seed %d, step %d: %d files are listed, not %d", seed, step, len(listed), len(live))
 			}
+			checkTotals(t, c.Table("t"))
 			if follower = c.Follow(c.Table("t"), follower.Cursor); c.Tidying() {
 				marked++
-				c.Catalog = reloaded(t, c.Catalog)
+				if step%2 == 0 {
+					c.Catalog = reloaded(t, c.Catalog)
+					checkTotals(t, c.Table("t"))
+				}
 				if known := len(slices.Collect(c.Table("t").Known)); known != all || (len(commands) > 3 && follower.ChangesOnly) {
 					t.Fatalf("seed %d, step %d: the sweep knows %d files of %d, or a follower was not told", seed, step, known, all)
 				}
@@ -97,7 +119,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 }
 
 func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
-	const runs = 3 * tidyRunsPerEntry
+	const runs = 4 * tidyRunsPerEntry
 	c := newBackedUp()
 	c.fill(runs, runs)
 	running := c.beginJob([]Position{runs - 3, runs - 2})
@@ -105,6 +127,11 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{dropOf(c, &tampv1.Cells{}), running, grant}})
 	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Tidying() {
 		t.Fatalf("under a mark, a result got %v and a grant %v", outcomes[1], outcomes[2])
+	}
+	checkTotals(t, c.Table("t"))
+	ifEmpty := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards, IfEmpty: true}}}
+	if refusal := c.Apply(&wire.Entry{Commands: []*wire.Command{ifEmpty}})[0].GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+		t.Fatalf("under a mark, a drop of an empty table got %v", refusal)
 	}
 	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}})
 	c.Catalog = reloaded(t, c.Catalog)
@@ -176,7 +203,7 @@ func BenchmarkLongestApply(b *testing.B) {
 
 // A replica that loads a snapshot counts from scratch, and must agree with one that counted as it went.
 func TestTheFirstRunAfterAMarkOverlaysNothing(t *testing.T) {
-	const runs = 3 * tidyRunsPerEntry
+	const runs = 4 * tidyRunsPerEntry
 	c := &backedUp{Catalog: New(0, 1, nil)}
 	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
 	c.fill(runs, runs)

@@ -37,9 +37,9 @@ func changesOrder(spec *tampv1.TableSpec, options string) bool {
 
 // judgeOptions refuses a new sort order for a table that has files: their rows and key ranges are in the old one.
 func (t *tableState) judgeOptions(options string) *wire.Outcome {
-	if t.size.runs > 0 && changesOrder(t.spec, options) {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q has files, and these options would change the columns that they are sorted by: "+
-			"keep sort_by as it is, or create a table with the new order and copy the rows to it", t.spec.GetName())
+	if changesOrder(t.spec, options) {
+		return t.judgeEmpty("has files, and these options would change the columns that they are sorted by: " +
+			"keep sort_by as it is, or create a table with the new order and copy the rows to it")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,19 +17,25 @@ import (
 
 // A producer is what a table remembers of one writer that numbers its commits. A commit with a number that is
 // already taken adds nothing, so its rows are lost unless it really is a replay. Two mistakes make it something
-// else: two writers that share a name repeat the latest number, and one that has lost its count starts again at 1.
-// So those two commits are remembered, and a replay of either must match.
+// else: two writers that share a name repeat each other's recent numbers, and one that has lost its count starts again
+// at 1. So the first and the recent commits are remembered, and a replay of one must match. Remembering all would take
+// memory without bound.
 type producer struct {
-	sequence      uint64
-	first, latest summary
+	sequence uint64
+	// Packed summaries: of commit 1, and of the latest commits, newest first. Those that an import or the first
+	// release made have none.
+	first, recent string
 }
 
+// rememberedCommits is how many of a producer's latest commits a replay is compared with.
+const rememberedCommits = 32
+
 // A summary is what a replay has in common with its original, whatever the names and the number of their files.
+// It is packed as its flags, its rows, and the low half of each digest that the flags name.
 type summary struct {
-	// Unset for a commit that an import or an earlier release made.
-	known                      bool
-	hasDigest, hasColumnDigest bool
-	rows, digest, columnDigest uint64
+	has                  runstore.FileFlags
+	rows                 uint64
+	digest, columnDigest uint32
 }
 
 func newProducers() *btree.Map[string, producer] { return btree.NewMap[string, producer](0) }
@@ -43,25 +50,56 @@ func (t *tableState) setProducer(name string, p producer) {
 
 func summaryOf(packed string) summary {
 	sum := sumRuns(packed)
-	s := summary{known: true, rows: sum.rows, hasDigest: sum.allHave(runstore.HasDigest), hasColumnDigest: sum.allHave(runstore.HasColumnDigest)}
-	if s.hasDigest {
-		s.digest = sum.digest
+	return summary{^sum.lacking & (runstore.HasDigest | runstore.HasColumnDigest), sum.rows, uint32(sum.digest), uint32(sum.columnDigest)}
+}
+
+func (s summary) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(s.has)), s.rows)
+	if s.has&runstore.HasDigest != 0 {
+		b = binary.LittleEndian.AppendUint32(b, s.digest)
 	}
-	if s.hasColumnDigest {
-		s.columnDigest = sum.columnDigest
+	if s.has&runstore.HasColumnDigest != 0 {
+		b = binary.LittleEndian.AppendUint32(b, s.columnDigest)
+	}
+	return b
+}
+
+func readSummary(r *runstore.Reader) summary {
+	s := summary{has: runstore.FileFlags(r.Uvarint()), rows: r.Uvarint()}
+	if s.has&runstore.HasDigest != 0 {
+		s.digest = r.Fixed32()
+	}
+	if s.has&runstore.HasColumnDigest != 0 {
+		s.columnDigest = r.Fixed32()
 	}
 	return s
 }
 
-// differenceFrom says how a replay differs from its original, or "".
-func (s summary) differenceFrom(original summary) string {
-	switch {
-	case !original.known:
+// skipSummaries returns what follows the first n of some packed summaries.
+func skipSummaries(packed string, n uint64) string {
+	r := runstore.NewReader(packed)
+	for ; n > 0 && r.More(); n-- {
+		readSummary(&r)
+	}
+	return r.Rest()
+}
+
+// differenceOf says how a replay of a committed sequence differs from its original, or "" if it does not or
+// the original is forgotten.
+func (p producer) differenceOf(sequence uint64, replay summary) string {
+	packed := p.first
+	if sequence > 1 {
+		packed = skipSummaries(p.recent, p.sequence-sequence)
+	}
+	if packed == "" {
 		return ""
-	case s.rows != original.rows:
-		return fmt.Sprintf("%d rows, and this has %d", original.rows, s.rows)
-	case s.hasDigest && original.hasDigest && s.digest != original.digest,
-		s.hasColumnDigest && original.hasColumnDigest && s.columnDigest != original.columnDigest:
+	}
+	original := readSummary(new(runstore.NewReader(packed)))
+	switch both := replay.has & original.has; {
+	case replay.rows != original.rows:
+		return fmt.Sprintf("%d rows, and this has %d", original.rows, replay.rows)
+	case both&runstore.HasDigest != 0 && replay.digest != original.digest,
+		both&runstore.HasColumnDigest != 0 && replay.columnDigest != original.columnDigest:
 		return "other rows than these"
 	}
 	return ""
@@ -74,7 +112,6 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 		return nil
 	}
 	p, _ := l.table.producers.Get(name)
-	var original summary
 	switch {
 	case sequence > p.sequence+1:
 		return c.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", name, p.sequence, p.sequence+1, sequence))
@@ -82,12 +119,8 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 		return invalid("the table already has %d producers, which is the limit: reuse their names", maxProducers)
 	case sequence == p.sequence+1:
 		return nil
-	case sequence == p.sequence:
-		original = p.latest
-	case sequence == 1:
-		original = p.first
 	}
-	if difference := summaryOf(req.GetRuns()).differenceFrom(original); difference != "" {
+	if difference := p.differenceOf(sequence, summaryOf(req.GetRuns())); difference != "" {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
@@ -104,44 +137,22 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 		return
 	}
 	p, _ := t.producers.Get(req.GetProducer())
-	p.sequence, p.latest = req.GetSequence(), summaryOf(req.GetRuns())
+	kept := strings.TrimSuffix(p.recent, skipSummaries(p.recent, rememberedCommits-1))
+	c.buf = append(summaryOf(req.GetRuns()).append(c.buf[:0]), kept...)
+	p.sequence, p.recent = req.GetSequence(), string(c.buf)
 	if p.sequence == 1 {
-		p.first = p.latest
+		p.first = p.recent
 	}
 	c.touch(t)
 	t.setProducer(strings.Clone(req.GetProducer()), p) // The name would otherwise keep its whole entry in memory.
 }
 
 func (p producer) save(name string) *wire.Producer {
-	return &wire.Producer{Name: name, Sequence: p.sequence, First: p.first.save(), Latest: p.latest.save()}
-}
-
-func (s summary) save() *wire.CommitSummary {
-	if !s.known {
-		return nil
-	}
-	saved := &wire.CommitSummary{Rows: s.rows}
-	if s.hasDigest {
-		saved.Digest = &s.digest
-	}
-	if s.hasColumnDigest {
-		saved.ColumnDigest = &s.columnDigest
-	}
-	return saved
+	return &wire.Producer{Name: name, Sequence: p.sequence, First: []byte(p.first), Recent: []byte(p.recent)}
 }
 
 func loadProducer(saved *wire.Producer) producer {
-	return producer{saved.GetSequence(), loadSummary(saved.GetFirst()), loadSummary(saved.GetLatest())}
-}
-
-func loadSummary(saved *wire.CommitSummary) summary {
-	if saved == nil {
-		return summary{}
-	}
-	return summary{
-		known: true, hasDigest: saved.Digest != nil, hasColumnDigest: saved.ColumnDigest != nil,
-		rows: saved.GetRows(), digest: saved.GetDigest(), columnDigest: saved.GetColumnDigest(),
-	}
+	return producer{saved.GetSequence(), string(saved.GetFirst()), string(saved.GetRecent())}
 }
 
 // Sequence returns a producer's last committed sequence, or 0.

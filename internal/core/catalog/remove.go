@@ -77,7 +77,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 		return &wire.Outcome{Table: t.Info()}
 	}
 	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
-	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Place{}, Origin{})
+	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
 	c.raiseVersion(t)
 	facts := run.Facts()
 	facts.Written = t.version
@@ -148,8 +148,8 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin) (h
 
 // inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
 func (t *tableState) inputsOf(token Origin) (paths []string) {
-	add := func(output Place, from Origin, files iter.Seq2[Origin, string]) {
-		if output.Position != 0 && from == token {
+	add := func(by Successor, files iter.Seq2[Origin, string]) {
+		if by.Exists() && by.From == token {
 			for from, name := range files {
 				paths = append(paths, t.path(from, name))
 			}
@@ -157,11 +157,11 @@ func (t *tableState) inputsOf(token Origin) (paths []string) {
 	}
 	for body := range t.garbage.bodies {
 		g := parseGarbage(body)
-		add(g.output, g.from, g.files)
+		add(g.by, g.files)
 	}
 	for _, k := range t.kept {
-		output, from, _ := k.parse()
-		add(output, from, k.files)
+		by, _ := k.parse()
+		add(by, k.files)
 	}
 	return paths
 }

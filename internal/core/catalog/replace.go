@@ -110,9 +110,5 @@ func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
 	if len(req.GetReplace().GetRead()) == 0 {
 		return
 	}
-	m := runstore.Mark{Cells: req.GetReplace().GetCells()}
-	if packed := req.GetRuns(); packed != "" {
-		m.Output, m.From = Place{Cell: runstore.FirstCell(packed).Detached(), Position: t.lastPosition + 1}, from
-	}
-	c.dropMarked(t, m)
+	c.dropMarked(t, runstore.Mark{Cells: req.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.GetRuns(), from)})
 }

@@ -17,6 +17,7 @@ type (
 	Run        = runstore.Run
 	File       = runstore.File
 	Origin     = runstore.Origin
+	Successor  = runstore.Successor
 	Facts      = runstore.Facts
 	Weight     = runstore.Weight
 	Tombstones = runstore.Tombstones

@@ -59,7 +59,8 @@ type tableState struct {
 	kept      []keptRuns // Images share it, so it is only appended to or replaced.
 	keptBytes uint64
 
-	size size
+	size   size
+	marked markedRuns
 	// The backlog, as a pairCounter counts it.
 	pairs             int64
 	jobs, quarantined int64
@@ -161,8 +162,10 @@ func (t *Table) Quarantined(position Position) bool {
 // Reserved reports whether a job holds the run at a position.
 func (t *Table) Reserved(position Position) bool { return t.reserved.Has(position) }
 
-// Info describes the table.
-func (t *tableState) Info() *tampv1.Table {
+// Info describes the table at once. While it has marks, the totals still count the runs under them: see Descriptions.
+func (t *Table) Info() *tampv1.Table { return t.storedInfo() }
+
+func (t *tableState) storedInfo() *tampv1.Table {
 	return &tampv1.Table{
 		Id: uint64(t.table), Incarnation: t.incarnation, Spec: t.spec, Version: uint64(t.version),
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,

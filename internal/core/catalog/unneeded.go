@@ -33,7 +33,7 @@ func (c *Catalog) keepUnneeded(t *Table, body string) {
 	}
 }
 
-// releaseUnneeded keeps each record's output, which may have gone missing since it was checked.
+// releaseUnneeded keeps each record's successor, which may have gone missing since it was checked.
 func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
 	t := c.tables[TableID(req.GetId())]
 	if t == nil {
@@ -52,7 +52,7 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 	}
 	t.unneeded.trim(through, func(_ uint64, body string) {
 		record := parseGarbage(body)
-		b := c.beginGarbage(0, record.output, record.from) // Their sizes are not kept.
+		b := c.beginGarbage(0, record.by) // Their sizes are not kept.
 		for _, path := range record.files {
 			b = runstore.AppendString(runstore.AppendOrigin(b, released), path)
 			t.unneeded.files--

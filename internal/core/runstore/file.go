@@ -144,7 +144,7 @@ func (r *FileReader) Next(f *File) {
 		f.Digest = r.Fixed64()
 	}
 	if f.Has(HasChecksum) {
-		f.Checksum = r.fixed32()
+		f.Checksum = r.Fixed32()
 	}
 	if f.Has(HasColumnDigest) {
 		f.ColumnDigest = r.Fixed64()

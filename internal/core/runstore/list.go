@@ -335,16 +335,3 @@ func appendPages(pages []page, data string) []page {
 	}
 	return pages
 }
-
-// AtOrBefore returns the newest run of a place's cell that is not after the place. A file that was committed
-// there and is still live is in that run, since a run moves only whole, into the one before it.
-func (l *List) AtOrBefore(at Place) (found Run, ok bool) {
-	shared := List{pages: l.pages} // With a hint of its own, it may read a frozen list.
-	runs := shared.Around(at.Span(), 1, nil)
-	for _, run := range runs {
-		if run.Position <= at.Position {
-			found, ok = run, true
-		}
-	}
-	return found, ok
-}

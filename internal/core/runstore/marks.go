@@ -15,9 +15,8 @@ type Mark struct {
 	LastHold uint64
 	// Where tidying goes on.
 	Next Place
-	// If a commit replaced the cells: its first run, which must be in the store before these files go.
-	Output Place
-	From   Origin
+	// Set if a commit replaced the cells.
+	Successor Successor
 }
 
 // MarkedThrough returns the position up to which a cell's runs are dropped, or 0.

@@ -57,7 +57,8 @@ func (r *Reader) take(n uint64) string {
 // Text reads a length, and that many bytes.
 func (r *Reader) Text() string { return r.take(r.Uvarint()) }
 
-func (r *Reader) fixed32() uint32 {
+// Fixed32 reads four bytes, the lowest first.
+func (r *Reader) Fixed32() uint32 {
 	if s := r.take(4); len(s) == 4 {
 		return binary.LittleEndian.Uint32([]byte(s))
 	}

@@ -73,7 +73,7 @@ func (r *Reader) Place() Place {
 }
 
 // Origin reads a token.
-func (r *Reader) Origin() Origin { return Origin{r.fixed32(), r.Uvarint()} }
+func (r *Reader) Origin() Origin { return Origin{r.Fixed32(), r.Uvarint()} }
 
 // Each yields the runs packed in s. The Run is reused.
 func Each(s string) func(yield func(*Run) bool) {

@@ -33,16 +33,21 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 		method: tampv1.Tamp_GetTable_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			var image *catalog.JobImage
+			var described catalog.Descriptions
 			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
-				resp = &tampv1.GetTableResponse{Table: t.Info(), Sequence: t.Sequence(req.Producer)}
+				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer)}
 				if req.Sketch {
 					image = t.JobImage()
 				}
 			})
-			if err == nil && req.Sketch {
+			if err != nil {
+				return err
+			}
+			described.Finish()
+			if req.Sketch {
 				resp.Sketch = image.Sketch(req.FirstCell)
 			}
-			return err
+			return nil
 		},
 		send: func(r *tampv1.GetTableResponse) error { resp = r; return nil },
 	}.ofTable(ctx, s, req.Table)
@@ -68,6 +73,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 	// A replica only moves forward, so one linearizable visit covers the later ones.
 	for visit, more := s.readShard, true; more; visit = s.node.Inspect {
 		part := &tampv1.ListTablesResponse{}
+		var described catalog.Descriptions
 		err := visit(ctx, shard, func(c *catalog.Catalog) {
 			seen, size := 0, 0
 			more = false
@@ -77,7 +83,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 				}
 				seen, after = seen+1, uint64(t.ID())
 				if !t.Dropped() && strings.HasPrefix(t.Spec().Name, prefix) {
-					part.Tables = append(part.Tables, t.Info())
+					part.Tables = append(part.Tables, described.Add(t, t.Info()))
 					size += t.Spec().SizeVT()
 				}
 			}
@@ -85,6 +91,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 		if err != nil {
 			return statusOfFault(err)
 		}
+		described.Finish()
 		if len(part.Tables) > 0 {
 			if err := send(part); err != nil {
 				return err

@@ -44,6 +44,7 @@ func matchOf(name, typed, folded string) (match, bool) {
 func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	folded := strings.ToLower(strings.TrimSpace(req.Search))
 	var best []match
+	var described catalog.Descriptions
 	var after uint64
 	for visit, seen := s.readShard, tablesPerVisit; seen == tablesPerVisit; visit = s.node.Inspect {
 		seen = 0
@@ -52,7 +53,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {
 					if at, _ := slices.BinarySearchFunc(best, m, compareMatches); at < searchResults {
-						m.table = t.Status()
+						m.table = described.Add(t, t.Status())
 						best = slices.Insert(best[:min(len(best), searchResults-1)], at, m)
 					}
 				}
@@ -68,6 +69,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 	if len(best) == 0 {
 		return nil
 	}
+	described.Finish()
 	found := &tampv1.ListTablesResponse{}
 	for _, m := range best {
 		found.Tables = append(found.Tables, m.table)
