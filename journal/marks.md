@@ -31,7 +31,8 @@ and a coordinator that is resting on one processor asks for the rest as soon as 
 
 ## What it costs
 
-- The table's totals lag until the mark is tidied. Exact ones would need totals in each page, on every commit's path, for the sake of a few seconds.
+- The running totals count marked runs until they are tidied. Totals in each page would cost every commit, and a cutoff would still visit every partition.
+  So the first reader counts the marked runs, off the loop, and later ones share its count. Only status and metrics lag.
 - Followers get a whole listing, since nobody knows yet which cells changed.
 - Searching counts against the budget too. A cutoff that drops nothing still visits every partition.
 - The budget counts runs and searches, never pages, so that replicas may lay out their pages differently.

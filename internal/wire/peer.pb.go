@@ -504,6 +504,8 @@ type Outcome struct {
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
 	// Only part of the command was carried out, to keep its entry short. Send it again.
 	Unfinished bool `protobuf:"varint,60,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// The table's totals still count the runs of a large drop. A read gives exact ones.
+	TotalsLag bool `protobuf:"varint,170,opt,name=totals_lag,json=totalsLag,proto3" json:"totals_lag,omitempty"`
 	// Without its counters.
 	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
@@ -633,6 +635,13 @@ func (x *Outcome) GetUnfinished() bool {
 	return false
 }
 
+func (x *Outcome) GetTotalsLag() bool {
+	if x != nil {
+		return x.TotalsLag
+	}
+	return false
+}
+
 func (x *Outcome) GetBackup() *BackupHold {
 	if x != nil {
 		return x.Backup
@@ -691,7 +700,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x91\x04\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xb1\x04\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -709,7 +718,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03job\x18\x1f \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18< \x01(\bR\n" +
-	"unfinished\x12-\n" +
+	"unfinished\x12\x1e\n" +
+	"\n" +
+	"totals_lag\x18\xaa\x01 \x01(\bR\ttotalsLag\x12-\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtfulB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 

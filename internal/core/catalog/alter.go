@@ -68,7 +68,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
 			(req.GetRetention() == nil || (TableID(req.GetId()) == t.table && proto.Equal(req.GetRetention(), t.retention)))
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
-			return &wire.Outcome{Table: t.Info(), Unfinished: t.Tidying()}
+			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 		}
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
@@ -120,7 +120,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	} else if req.GetMerge() != nil {
 		c.observer.Forced(t, req.GetMerge())
 	}
-	return &wire.Outcome{Table: t.Info(), Unfinished: t.Tidying()}
+	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 }
 
 // fingerprintOf leaves out where a file to remove is, since a node fills that in, and finds no file for a retry.

@@ -43,8 +43,8 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err == nil && req.Exported != nil {
 		err = s.recordExport(ctx, outcome.GetTable())
 	}
-	if err == nil && outcome.GetUnfinished() {
-		// The log's answer still counts the runs of a large drop, and a read does not. The change stands even if that fails.
+	if err == nil && outcome.GetTotalsLag() {
+		// The change stands even if this read fails.
 		if now, _ := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table}); now.GetTable().GetId() == outcome.GetTable().GetId() {
 			return now.GetTable(), nil
 		}
