@@ -27,11 +27,12 @@ const (
 const (
 	crcHeader          = "X-Amz-Checksum-Crc32c"
 	checksumTypeHeader = "X-Amz-Checksum-Type"
+	checksumModeHeader = "X-Amz-Checksum-Mode"
 	fullObject         = "FULL_OBJECT"
 )
 
 // checksumMode asks for an object's checksum along with it.
-var checksumMode = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
+var checksumMode = http.Header{checksumModeHeader: {"ENABLED"}}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -92,7 +93,7 @@ func unsupported(err error) bool {
 // Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
 // The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
 func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
-	header, _, err := s.head(ctx, path, checksumMode)
+	header, _, err := s.head(ctx, call{path: path}, checksumMode)
 	if kind := header.Get(checksumTypeHeader); err != nil || kind != "" && !strings.EqualFold(kind, fullObject) {
 		return nil, nil, err
 	}

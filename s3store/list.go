@@ -20,16 +20,17 @@ type Entry struct {
 
 // Stat returns an object's size.
 func (s *Store) Stat(ctx context.Context, path string) (size int64, err error) {
-	_, size, err = s.head(ctx, path, nil)
+	_, size, err = s.head(ctx, call{path: path}, nil)
 	return size, err
 }
 
-func (s *Store) head(ctx context.Context, path string, asked http.Header) (header http.Header, size int64, err error) {
-	if err := checkPath(path); err != nil {
+func (s *Store) head(ctx context.Context, c call, asked http.Header) (header http.Header, size int64, err error) {
+	if err := checkPath(c.path); err != nil {
 		return nil, 0, err
 	}
-	err = s.do(ctx, call{verb: "checking", path: path}, func(ctx context.Context) error {
-		err := s.send(ctx, request{method: http.MethodHead, path: path, header: asked}, func(answer *http.Response) error {
+	c.verb = "checking"
+	err = s.do(ctx, c, func(ctx context.Context) error {
+		err := s.send(ctx, request{method: http.MethodHead, path: c.path, header: asked}, func(answer *http.Response) error {
 			if header, size = answer.Header, answer.ContentLength; size < 0 {
 				return errors.New("the answer gives no size")
 			}

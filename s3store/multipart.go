@@ -174,7 +174,7 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		return err
 	}
 	// Or the upload was aborted, and the object is an older one of the same size.
-	header, _, err := s.head(ctx, u.Path, checksumMode)
+	header, _, err := s.head(ctx, call{path: u.Path}, checksumMode)
 	if err != nil || header.Get(crcHeader) != encodeCRC(u.crc) {
 		return fmt.Errorf("the upload of %s to %s has ended, and the object is not known to have its bytes", u.Path, s.name)
 	}

@@ -21,6 +21,7 @@ import (
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/semaphore"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -41,6 +42,7 @@ type Store struct {
 	keys      keySource
 	// S3 limits the rates of reads and of writes separately.
 	reads, writes pacer
+	largeChecks   *semaphore.Weighted
 
 	// These are learned from the server's answers.
 	checksums     atomic.Int32
@@ -79,7 +81,7 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 		bucket: config.GetBucket(),
 		region: cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		scheme: endpoint.Scheme, host: endpoint.Host, base: "/" + config.GetBucket(),
-		transport: newTransport(),
+		transport: newTransport(), largeChecks: semaphore.NewWeighted(largeChecksAtOnce),
 		// S3 signs a path as it is sent, where other AWS services escape it a second time.
 		signer:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		timeout:    30 * time.Second,

@@ -60,7 +60,11 @@ func TestInputsStayUntilTheirOutputIsSound(t *testing.T) {
 		time.Sleep(settle)
 		w.wantObjects(append(inputs, output)...)
 
-		w.put(output)
+		w.with(func() { w.objects[output], w.damaged = 100, output })
+		time.Sleep(2 * heldRest)
+		w.wantObjects(append(inputs, output)...)
+
+		w.with(func() { w.damaged = "" })
 		time.Sleep(heldRest + time.Second)
 		w.wantObjects(output)
 		w.wantGarbage("t", 0, 0)

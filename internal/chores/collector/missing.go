@@ -18,8 +18,14 @@ import (
 // So few files of one folder are asked for one by one. For more, a listing is cheaper.
 const maxSingleChecks = 4
 
+// A Lister is the part of a Store that says which objects there are.
+type Lister interface {
+	Stat(ctx context.Context, path string) (size int64, err error)
+	List(ctx context.Context, prefix, after string) ([]s3store.Entry, error)
+}
+
 // Missing returns, in order, the paths that the store lacks or has at another size.
-func Missing(ctx context.Context, env chores.Env, store Store, sizes map[string]uint64) ([]string, error) {
+func Missing(ctx context.Context, env chores.Env, store Lister, sizes map[string]uint64) ([]string, error) {
 	byFolder := map[string][]string{}
 	for _, file := range slices.Sorted(maps.Keys(sizes)) {
 		folder, _ := path.Split(file)
@@ -52,7 +58,7 @@ func Missing(ctx context.Context, env chores.Env, store Store, sizes map[string]
 }
 
 // sizesOf looks up some files of one folder, which are in order.
-func sizesOf(ctx context.Context, store Store, folder string, files []string) (map[string]int64, error) {
+func sizesOf(ctx context.Context, store Lister, folder string, files []string) (map[string]int64, error) {
 	stored := make(map[string]int64, len(files))
 	for len(files) > maxSingleChecks {
 		// Each page starts just before the next file, so other objects in the folder cost few requests.

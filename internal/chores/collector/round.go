@@ -8,13 +8,17 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// Checking an output may mean reading it. This many of its bytes take about as long as a deletion.
+const outputBytesPerFile = 256 << 10
+
 // A Round decides the fate of some replaced files. It does no I/O. Its user checks Outputs in the store,
 // deletes what Deletable then returns, and logs what Reports then returns. Any time may pass between the
 // steps, and a round may be abandoned after any of them.
 type Round struct {
 	// Each table's removals are adjacent, and in order.
 	removals []removal
-	files    int
+	// files measures the round's work, in deletions.
+	files int
 	// It retries held removals.
 	retry bool
 }
@@ -71,6 +75,9 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 	r.removals = append(r.removals, removal{Removal: rm, table: table})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
+	for _, output := range rm.Outputs {
+		r.files += int(output.Bytes / outputBytesPerFile)
+	}
 }
 
 // Spare keeps each removal that has a file which something still needs.
@@ -85,7 +92,7 @@ func (r *Round) Spare(needed func(path string) error) {
 	}
 }
 
-// Outputs returns the live files that must be in the store, at their sizes, before their inputs go.
+// Outputs returns the live files that must be in the store, with the bytes that were committed, before their inputs go.
 func (r *Round) Outputs() []*tampv1.File {
 	var outputs []*tampv1.File
 	for i := range r.removals {
@@ -98,7 +105,7 @@ func (r *Round) Outputs() []*tampv1.File {
 
 // Deletable returns the paths to delete, given the outputs that were not found sound, by path.
 func (r *Round) Deletable(unsound map[string]error) []string {
-	paths := make([]string, 0, r.files)
+	paths := make([]string, 0, min(r.files, roundFiles))
 	for i := range r.removals {
 		rm := &r.removals[i]
 		for _, output := range rm.Outputs {

@@ -27,8 +27,8 @@ const (
 
 // Store is what the collector needs of an object store. The methods are those of s3store.Store.
 type Store interface {
-	Stat(ctx context.Context, path string) (size int64, err error)
-	List(ctx context.Context, prefix, after string) ([]s3store.Entry, error)
+	Lister
+	Verify(ctx context.Context, path string, size int64, checksum uint32) error
 	Delete(ctx context.Context, paths []string) (failed map[string]error)
 	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
 	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
@@ -87,15 +87,26 @@ func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*ta
 
 // checkOutput returns why an output is not known to be sound, and whether the store gave an answer.
 func checkOutput(ctx context.Context, store Store, output *tampv1.File) (answered bool, fault error) {
-	switch size, err := store.Stat(ctx, output.Path); {
+	switch err := compare(ctx, store, output); {
 	case errors.Is(err, fs.ErrNotExist):
 		return true, fmt.Errorf("the output %s is not in the store", output.Path)
-	case err != nil:
-		return false, err
-	case uint64(size) != output.Bytes:
-		return true, fmt.Errorf("the output %s has %d bytes, but was committed with %d", output.Path, size, output.Bytes)
+	case errors.Is(err, s3store.ErrDiffers):
+		return true, fmt.Errorf("the output %s is damaged: %w", output.Path, err)
+	default:
+		return err == nil, err
 	}
-	return true, nil
+}
+
+// compare checks an object against its checksum, or only against its size if its writer declared none.
+func compare(ctx context.Context, store Store, file *tampv1.File) error {
+	if file.Checksum != nil {
+		return store.Verify(ctx, file.Path, int64(file.Bytes), *file.Checksum)
+	}
+	size, err := store.Stat(ctx, file.Path)
+	if err == nil && uint64(size) != file.Bytes {
+		return fmt.Errorf("%w: it has %d bytes, not %d", s3store.ErrDiffers, size, file.Bytes)
+	}
+	return err
 }
 
 // deleteAll returns the cause for each path that may remain. It fails if none went: the store is down.

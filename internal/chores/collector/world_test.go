@@ -37,6 +37,8 @@ type bucket struct {
 	// Paths with this prefix cannot be asked for.
 	denied string
 	needed []string
+	// This object has its size, and other bytes.
+	damaged string
 	// Runs before each request of that kind, without the lock.
 	beforeDelete, afterList func()
 }
@@ -80,6 +82,18 @@ func (b *bucket) Stat(_ context.Context, path string) (size int64, err error) {
 		err = fs.ErrNotExist
 	}
 	return size, err
+}
+
+const soundChecksum = 7
+
+func (b *bucket) Verify(ctx context.Context, path string, size int64, checksum uint32) error {
+	stored, err := b.Stat(ctx, path)
+	b.with(func() {
+		if err == nil && (stored != size || checksum != soundChecksum || path == b.damaged) {
+			err = s3store.ErrDiffers
+		}
+	})
+	return err
 }
 
 func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, err error) {
@@ -278,7 +292,7 @@ func (w *world) put(path string) string {
 func (w *world) commit(l held, rows uint64, paths ...string) {
 	req := &tampv1.CommitRequest{Token: l.token}
 	for _, path := range paths {
-		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows}}})
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows, Checksum: new(uint32(soundChecksum))}}})
 	}
 	w.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
 }

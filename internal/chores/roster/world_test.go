@@ -51,6 +51,15 @@ func (s *store) copyOfDisk() (d disk) {
 	return d
 }
 
+// Verify goes by the size, since these files declare no checksum.
+func (s *store) Verify(ctx context.Context, path string, size int64, _ uint32) error {
+	stored, err := s.Stat(ctx, path)
+	if err == nil && stored != size {
+		return s3store.ErrDiffers
+	}
+	return err
+}
+
 func (s *store) Stat(_ context.Context, path string) (int64, error) {
 	if data, found := s.copyOfDisk()[path]; found {
 		return int64(len(data)), nil

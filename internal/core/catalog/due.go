@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -150,7 +151,11 @@ func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
 	if r.by.From != g.outputsFrom {
 		g.outputs, g.outputsFrom = nil, r.by.From
 		g.image.runs.LiveFiles(r.by, func(f *File) {
-			g.outputs = append(g.outputs, &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes})
+			output := &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes}
+			if f.Has(runstore.HasChecksum) {
+				output.Checksum = new(f.Checksum)
+			}
+			g.outputs = append(g.outputs, output)
 		})
 	}
 	removal.Outputs = g.outputs

@@ -31,8 +31,9 @@ const (
 	// versitygw allows more, and judges whatever is outside this.
 	maxFrontSkew = 5 * time.Minute
 
-	unsignedPayload = "UNSIGNED-PAYLOAD"
-	crcHeader       = "X-Amz-Checksum-Crc32c"
+	unsignedPayload    = "UNSIGNED-PAYLOAD"
+	crcHeader          = "X-Amz-Checksum-Crc32c"
+	checksumModeHeader = "X-Amz-Checksum-Mode"
 )
 
 // A front answers the three requests that make up nearly all of Tamp's: a GET of a small range, a HEAD, and a PUT of a
@@ -63,9 +64,14 @@ func (f *front) handle(ctx fiber.Ctx) error {
 		return ctx.Next()
 	}
 	var err error
-	if ctx.Method() == http.MethodPut {
+	switch {
+	case ctx.Method() == http.MethodHead && header.Get(readBackHeader) != "":
+		err = f.readBack(ctx, path)
+	case header.Get(checksumModeHeader) != "":
+		err = errUnusual
+	case ctx.Method() == http.MethodPut:
 		err = f.put(ctx, path, header)
-	} else {
+	default:
 		err = f.get(ctx, path, header.Get("Range"))
 	}
 	if err == nil {
@@ -100,7 +106,7 @@ func (f *front) recognize(ctx fiber.Ctx) (path string, header http.Header, ok bo
 		case "Authorization":
 			signature = value
 		case "Host", "User-Agent", "Content-Length":
-		case "X-Amz-Date", "X-Amz-Content-Sha256", "Range", "Content-Type", "Content-Md5", crcHeader:
+		case "X-Amz-Date", "X-Amz-Content-Sha256", "Range", "Content-Type", "Content-Md5", crcHeader, checksumModeHeader, readBackHeader:
 			header[name] = append(header[name], string(value))
 		default:
 			return "", nil, false

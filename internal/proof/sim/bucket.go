@@ -84,6 +84,15 @@ func (b bucket) Stat(_ context.Context, path string) (size int64, err error) {
 	return size, err
 }
 
+// Verify goes by the size, since these objects have no bytes.
+func (b bucket) Verify(ctx context.Context, path string, size int64, _ uint32) error {
+	stored, err := b.Stat(ctx, path)
+	if err == nil && stored != size {
+		return s3store.ErrDiffers
+	}
+	return err
+}
+
 func (b bucket) sizeOf(path string) (size int64, found bool) {
 	if o := b.w.store.objects[path]; o != nil {
 		return int64(o.size()), !b.loss().hidden[path]
