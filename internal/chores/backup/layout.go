@@ -64,6 +64,7 @@ func ParseID(text string) (ID, error) {
 type Store interface {
 	Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error)
 	Stat(ctx context.Context, path string) (size int64, err error)
+	List(ctx context.Context, prefix, after string) ([]s3store.Entry, error)
 	Walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error
 	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
 	PutStream(ctx context.Context, path string, body io.Reader, size int64) error

@@ -3,12 +3,14 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 // Survivors compares the catalogs that an override would go on from with the store.
@@ -19,7 +21,7 @@ import (
 type Survivors struct {
 	cluster  uint64
 	settings *tampv1.Settings
-	// The size of each live file that is not yet found, and 0 for every other known path.
+	// The size of each live file, and 0 for every other known path.
 	sizes map[string]uint64
 	// Every catalog has heard of the backups up to this number.
 	heardOf uint64
@@ -64,22 +66,12 @@ func (s *Survivors) Objection(ctx context.Context) (string, error) {
 			return "the surviving disks are older than the newest backup. " + advice, nil
 		}
 	}
-	missing, err := s.missing(ctx, v)
+	// No shard serves until this is done, so it asks only about the live files, in many folders at once.
+	maps.DeleteFunc(s.sizes, func(_ string, size uint64) bool { return size == 0 })
+	missing, err := collector.Missing(ctx, chores.Machine{}, v.store, s.sizes)
 	if err != nil || len(missing) == 0 {
 		return "", err
 	}
 	return fmt.Sprintf("the store lacks %d of the files that the surviving disks list as live, such as %s. "+
 		"Their rows would be lost, and a writer's replay of them would be taken for a duplicate. %s", len(missing), missing[0], advice), nil
-}
-
-func (s *Survivors) missing(ctx context.Context, v *Vault) ([]string, error) {
-	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
-		if s.sizes[object.Path] == uint64(object.Bytes) {
-			delete(s.sizes, object.Path)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return v.missing(ctx, s.sizes)
 }
