@@ -30,19 +30,18 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 		return keys, err
 	}
 	name := c.options.SortBy[0]
-	at := slices.IndexFunc(c.options.Columns, func(c columns.Column) bool { return c.Name == name })
-	if at < 0 {
-		return keys, fmt.Errorf("table %q does not declare the type of its sort column %q, so it cannot be searched by key", table.GetName(), name)
+	t, err := c.keyTypeOf(name)
+	if err != nil {
+		return keys, fmt.Errorf("table %q cannot be searched by key: %w", table.GetName(), err)
 	}
-	typeText := strings.TrimSuffix(c.options.Columns[at].Type, " NOT NULL")
 	ends := [2][]byte{}
 	for i, text := range [2]string{least, most} {
 		if text == "" {
 			continue
 		}
-		value, err := parseKey(typeText, text)
+		value, err := t.parse(text)
 		if err != nil {
-			return keys, fmt.Errorf("table %q is sorted by %q, which is %s, and %q is no such value: %w", table.GetName(), name, typeText, text, err)
+			return keys, fmt.Errorf("table %q is sorted by %q, which is %s, and %q is no such value: %w", table.GetName(), name, t.text, text, err)
 		}
 		ends[i] = append([]byte{keyPresent}, value...)
 	}
@@ -59,34 +58,73 @@ var (
 	timeUnits      = map[string]time.Duration{"MILLIS": time.Millisecond, "MICROS": time.Microsecond, "NANOS": time.Nanosecond}
 )
 
-// parseKey returns a value's part of a key.
-func parseKey(typeText, text string) ([]byte, error) {
-	parts := leafPattern.FindStringSubmatch(typeText)
-	if parts == nil {
-		return nil, errors.ErrUnsupported
+// A keyType is the declared type of a sort column, taken apart: INT64/TIMESTAMP(MICROS,UTC) has all four parts.
+type keyType struct {
+	text                                string
+	physical, annotation, first, second string
+}
+
+func (c *codec) keyTypeOf(name string) (keyType, error) {
+	at := slices.IndexFunc(c.options.Columns, func(c columns.Column) bool { return c.Name == name })
+	if at < 0 {
+		return keyType{}, fmt.Errorf("it does not declare the type of its sort column %q", name)
 	}
-	physical, annotation, first, second := parts[1], parts[3], parts[4], parts[5]
-	isInteger := strings.HasPrefix(physical, "INT")
+	text := strings.TrimSuffix(c.options.Columns[at].Type, " NOT NULL")
+	parts := leafPattern.FindStringSubmatch(text)
+	if parts == nil {
+		return keyType{}, fmt.Errorf("its sort column %q is %s, which has no order", name, text)
+	}
+	return keyType{text: text, physical: parts[1], annotation: parts[3], first: parts[4], second: parts[5]}, nil
+}
+
+func (t keyType) isInteger() bool { return strings.HasPrefix(t.physical, "INT") }
+
+// floatBits is 0 for a type that is no float.
+func (t keyType) floatBits() int {
+	switch t.physical {
+	case "FLOAT":
+		return 32
+	case "DOUBLE":
+		return 64
+	}
+	return 0
+}
+
+// timeLayout is "" for a type that is neither a time nor a timestamp.
+func (t keyType) timeLayout() string {
 	switch {
-	case physical == "BOOLEAN":
+	case t.annotation == "TIME":
+		return timeOfDay
+	case t.annotation == "TIMESTAMP" && t.second != "":
+		return time.RFC3339Nano
+	case t.annotation == "TIMESTAMP":
+		return localTime
+	}
+	return ""
+}
+
+// parse returns a value's part of a key.
+func (t keyType) parse(text string) ([]byte, error) {
+	switch {
+	case t.physical == "BOOLEAN":
 		value, err := strconv.ParseBool(text)
 		return []byte{byte(column.One(value))}, err
-	case physical == "FLOAT" || physical == "DOUBLE":
-		value, err := strconv.ParseFloat(text, map[string]int{"FLOAT": 32, "DOUBLE": 64}[physical])
+	case t.floatBits() > 0:
+		value, err := strconv.ParseFloat(text, t.floatBits())
 		double := column.Leaf{Type: footer.Double, Width: 8, Order: column.Floating}
 		return binary.BigEndian.AppendUint64(nil, double.Rank(math.Float64bits(value))), err
-	case annotation == "DECIMAL":
-		return parseDecimalKey(text, second, isInteger)
-	case annotation == "UUID":
+	case t.annotation == "DECIMAL":
+		return parseDecimalKey(text, t.second, t.isInteger())
+	case t.annotation == "UUID":
 		value, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
 		return appendEscaped(nil, value), err
-	case !isInteger:
+	case !t.isInteger():
 		return appendEscaped(nil, []byte(text)), nil
-	case strings.HasPrefix(annotation, "UINT"):
+	case strings.HasPrefix(t.annotation, "UINT"):
 		value, err := strconv.ParseUint(text, 10, 64)
 		return binary.BigEndian.AppendUint64(nil, value), err
 	}
-	value, err := parseStoredInteger(text, annotation, timeUnits[first], second != "")
+	value, err := t.parseStoredInteger(text)
 	return signedKey(value), err
 }
 
@@ -94,24 +132,23 @@ func signedKey(value int64) []byte { return binary.BigEndian.AppendUint64(nil, u
 
 var errTooFine = errors.New("it has more digits than the column keeps")
 
-func parseStoredInteger(text, annotation string, unit time.Duration, zoned bool) (int64, error) {
-	var layout string
+const secondsPerDay = 24 * 60 * 60
+
+func (t keyType) parseStoredInteger(text string) (int64, error) {
+	layout, unit := t.timeLayout(), timeUnits[t.first]
 	switch {
-	case annotation == "DATE":
+	case t.annotation == "DATE":
 		day, err := time.Parse(time.DateOnly, text)
-		return day.Unix() / (24 * 60 * 60), err
-	case annotation == "TIME":
-		text, layout = "1970-01-01T"+text, localTime
-	case annotation == "TIMESTAMP" && zoned:
-		layout = time.RFC3339Nano
-	case annotation == "TIMESTAMP":
-		layout = localTime
-	default:
+		return day.Unix() / secondsPerDay, err
+	case layout == "":
 		return strconv.ParseInt(text, 10, 64)
 	}
 	at, err := time.Parse(layout, text)
 	if err != nil || unit == 0 {
 		return 0, fmt.Errorf("write it as in %s", layout)
+	}
+	if layout == timeOfDay {
+		at = at.AddDate(1970, 0, 0)
 	}
 	perSecond := int64(time.Second / unit)
 	if at.Nanosecond()%int(unit) != 0 || max(at.Unix(), -at.Unix()) >= math.MaxInt64/perSecond {

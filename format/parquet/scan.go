@@ -280,11 +280,11 @@ func (n *node) show(plain []byte) any {
 	case *footer.StringType, *footer.EnumType, *footer.JsonType:
 		return string(plain)
 	case *footer.UUIDType:
-		return fmt.Sprintf("%x-%x-%x-%x-%x", plain[:4], plain[4:6], plain[6:8], plain[8:10], plain[10:])
+		return uuidText(plain)
 	case *footer.DateType:
 		return arrow.Date32(integer).FormattedString()
 	case *footer.TimeType:
-		return arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()]).Format("15:04:05.999999999")
+		return arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()]).Format(timeOfDay)
 	case *footer.TimestampType:
 		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
 		if t.IsAdjustedToUTC {
@@ -296,12 +296,7 @@ func (n *node) show(plain []byte) any {
 		if !isInteger && unscaled.SetBytes(plain).BitLen() == 8*len(plain) {
 			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(plain))))
 		}
-		// With an exponent, a damaged scale costs no memory.
-		if t.Scale < 0 || t.Scale > 76 {
-			return json.Number(fmt.Sprintf("%ve%d", unscaled, -t.Scale))
-		}
-		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(t.Scale)), nil)
-		return json.Number(new(big.Rat).SetFrac(unscaled, unit).FloatString(int(t.Scale)))
+		return json.Number(decimalText(unscaled, int(t.Scale)))
 	}
 	if isInteger {
 		return integer
@@ -309,7 +304,23 @@ func (n *node) show(plain []byte) any {
 	return append([]byte{}, plain...)
 }
 
-const localTime = "2006-01-02T15:04:05.999999999"
+const (
+	timeOfDay = "15:04:05.999999999"
+	localTime = "2006-01-02T" + timeOfDay
+)
+
+func uuidText(id []byte) string {
+	return fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+}
+
+func decimalText(unscaled *big.Int, scale int) string {
+	// With an exponent, a damaged scale costs no memory.
+	if scale < 0 || scale > 76 {
+		return fmt.Sprintf("%ve%d", unscaled, -scale)
+	}
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
+	return new(big.Rat).SetFrac(unscaled, unit).FloatString(scale)
+}
 
 // showFloat gives as strings the values for which JSON has no number.
 func showFloat(f float64, bits int) any {

@@ -194,9 +194,28 @@ func TestKeysAreReadAsScanShowsThem(t *testing.T) {
 		if err != nil || !bytes.Equal(keys.Min, tb.runs[0].Files[0].MinKey) || tb.scan(t, keys) != line {
 			t.Errorf("%s in %s gave %x: %v", text, tb.spec.FormatOptions, keys, err)
 		}
+		if shown := parquet.KeyPrinter(tb.spec)(nil, keys.Min); string(shown) != text {
+			t.Errorf("%s in %s is printed as %s", text, tb.spec.FormatOptions, shown)
+		}
 		inspected, _, err := parquet.Inspect(tb.spec, bytes.NewReader(file), int64(len(file)))
 		if err != nil || !bytes.Equal(inspected.MaxKey, keys.Min) {
 			t.Errorf("Inspect found %v: %v", inspected, err)
+		}
+	}
+}
+
+func TestAKeyIsPrintedAsFarAsItCanBeDecoded(t *testing.T) {
+	options := `{"sort_by":["host","at"],"columns":{"host":"BYTE_ARRAY/STRING","at":"INT64"}}`
+	printKey := parquet.KeyPrinter(&tampv1.TableSpec{Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: options})
+	for key, want := range map[string]string{
+		"\x00web\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x07": "web,7",
+		"\x00a\x00\xffb\x00\x00\x01":                          "a\x00b,null",
+		"\x01\x00\x80":                                        "null,0x0080",
+		"\x00web":                                             "0x00776562",
+		"\x01\x01\x01":                                        "null,null,0x01",
+	} {
+		if got := printKey(nil, []byte(key)); string(got) != want {
+			t.Errorf("%q is printed as %q, want %q", key, got, want)
 		}
 	}
 }

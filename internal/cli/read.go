@@ -70,6 +70,8 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 		silence := time.AfterFunc(c.Timeout, cancel)
 		defer silence.Stop()
 		var g *grid
+		var key []byte
+		printKey := func(text, key []byte) []byte { return append(text, key...) }
 		err := conn.ListParts(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
 			silence.Stop()
 			defer silence.Reset(c.Timeout)
@@ -78,6 +80,9 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 			}
 			if c.JSON {
 				return printJSONLines(out.stdout, part.Runs)
+			}
+			if spec := part.GetTable().GetSpec(); spec.GetFormat() == parquet.Name {
+				printKey = parquet.KeyPrinter(spec)
 			}
 			for _, run := range part.Runs {
 				if g == nil {
@@ -89,8 +94,10 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 					} {
 						addCell(g, text)
 					}
-					addCell(g, f.MinKey)
-					addCell(g, f.MaxKey)
+					for _, stored := range [...][]byte{f.MinKey, f.MaxKey} {
+						key = printKey(key[:0], stored)
+						addCell(g, key)
+					}
 					addCell(g, f.Path)
 					g.endRow()
 				}
