@@ -1,8 +1,12 @@
+import base64
 import contextlib
+import functools
+import hashlib
 import os
 import re
 import threading
 from collections.abc import Iterator
+from typing import Any
 from urllib.parse import urlsplit
 
 import google_crc32c
@@ -14,6 +18,8 @@ from ._nodes import Message
 
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
 _CHECKSUM_PIECE_BYTES = 1 << 20
+# A flush uploads from many threads.
+_CONNECTIONS = 64
 _environment = threading.Lock()
 
 
@@ -49,16 +55,17 @@ class Store:
         if not settings.get("endpoint"):
             raise Error('the cluster has no object store. See "tamp config"')
         self.bucket: str = settings["bucket"]
-        # pyarrow's client cannot send the header, so only a filesystem of the caller's can write to such a store.
-        encryption = settings.get("encryption", "")
-        self._unmet_encryption = encryption if filesystem is None and encryption != "none" else ""
+        self._settings = settings
+        endpoint = urlsplit(settings["endpoint"])
+        self._region = settings["region"] or _region_of(endpoint.hostname or "")
+        self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
+        self._given = filesystem is not None
         if filesystem is None:
-            endpoint = urlsplit(settings["endpoint"])
             with _metadata_only_if_configured():
                 filesystem = pa.fs.S3FileSystem(
                     scheme=endpoint.scheme,
                     endpoint_override=endpoint.netloc,
-                    region=settings["region"] or _region_of(endpoint.hostname or ""),
+                    region=self._region,
                     allow_delayed_open=True,  # A small file then takes one request, not three.
                     connect_timeout=10,
                     request_timeout=30,
@@ -71,15 +78,9 @@ class Store:
 
         Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object.
         """
-        if self._unmet_encryption:
-            raise Error(
-                f"nothing was added: the cluster asks for {self._unmet_encryption} encryption on each upload, "
-                "which pyarrow's S3 client cannot request. Give Client a filesystem that does, such as s3fs's"
-            )
         path = f"{self.bucket}/{key}"
         try:
-            with self.filesystem.open_output_stream(path, compression=None) as stream:
-                stream.write(data)
+            self._upload(key, data)
             stored = self.filesystem.get_file_info(path).size
         except OSError as error:
             raise Error(
@@ -91,6 +92,53 @@ class Store:
             raise Error(
                 f"nothing was added: the store took {len(data)} bytes as {path}, but the object {found}\n"
                 "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
+            )
+
+    def _upload(self, key: str, data: pa.Buffer) -> None:
+        if self._encryption and not self._given:
+            self._upload_encrypted(key, data)
+        elif self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
+            raise Error(
+                f"nothing was added: the cluster asks for {self._encryption} encryption on each upload, which "
+                "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
+            )
+        else:
+            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+                stream.write(data)
+
+    def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:
+        """pyarrow's client cannot send the encryption headers. botocore can, but is slow to load, so it does only this."""
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        encryption = {"ServerSideEncryption": self._encryption}
+        kms_key = self._settings.get("encryption_key", "")
+        if self._encryption != "AES256" and kms_key not in ("", "none"):
+            encryption["SSEKMSKeyId"] = kms_key
+        # Every server checks an MD5.
+        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+        try:
+            self._botocore.put_object(
+                Bucket=self.bucket, Key=key, Body=pa.BufferReader(data), ContentMD5=md5, **encryption
+            )
+        except (BotoCoreError, ClientError) as error:
+            raise OSError(error) from error
+
+    @functools.cached_property
+    def _botocore(self) -> Any:
+        import botocore.config
+        import botocore.session
+
+        config = botocore.config.Config(
+            connect_timeout=10,
+            read_timeout=30,
+            retries={"mode": "standard", "total_max_attempts": 5},
+            max_pool_connections=_CONNECTIONS,
+            request_checksum_calculation="when_required",
+            s3={"addressing_style": "path"},
+        )
+        with _metadata_only_if_configured():
+            return botocore.session.get_session().create_client(
+                "s3", region_name=self._region, endpoint_url=self._settings["endpoint"], config=config
             )
 
 

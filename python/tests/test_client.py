@@ -234,10 +234,41 @@ def test_the_region_comes_from_the_endpoint(host: str, region: str) -> None:
     assert _store._region_of(host) == region
 
 
-def test_no_upload_goes_without_the_encryption_that_the_cluster_asks_for() -> None:
-    store = _store.Store({"endpoint": "http://127.0.0.1:1", "bucket": "b", "region": "", "encryption": "aws:kms"})
-    with pytest.raises(tamp.Error, match="aws:kms encryption"):
+@pytest.mark.parametrize(("kind", "key"), [("AES256", ""), ("aws:kms", "none"), ("aws:kms", "alias/tamp")])
+def test_every_upload_asks_for_the_clusters_encryption(kind: str, key: str) -> None:
+    stored: dict[str, bytes] = {}
+
+    class Bucket(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_PUT(self) -> None:
+            body, header = self.rfile.read(int(self.headers["Content-Length"])), "x-amz-server-side-encryption"
+            asked = self.headers[header], self.headers[f"{header}-aws-kms-key-id"]
+            allowed = asked == (kind, key if "/" in key else None) and "denied" not in self.path
+            if allowed:
+                stored[self.path] = body
+            self.answer(200 if allowed else 403, 0)
+
+        def do_HEAD(self) -> None:
+            self.answer(200, len(stored[self.path]))
+
+        def answer(self, status: int, length: int) -> None:
+            self.send_response(status)
+            self.send_header("Content-Length", str(length))
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as bucket:
+        threading.Thread(target=bucket.serve_forever, args=[0.01], daemon=True).start()
+        endpoint = f"http://127.0.0.1:{bucket.server_port}"
+        settings = {"endpoint": endpoint, "bucket": "b", "region": "", "encryption": kind, "encryption_key": key}
+        store = _store.Store(settings)
         store.put("key", pa.py_buffer(b"rows"))
+        with pytest.raises(tamp.Error, match="an upload failed"):
+            store.put("denied", pa.py_buffer(b"rows"))
+        with pytest.raises(tamp.Error, match=f"{kind} encryption"):
+            _store.Store(settings, store.filesystem).put("plain", pa.py_buffer(b"rows"))
+        bucket.shutdown()
+    assert stored == {"/b/key": b"rows"}
 
 
 # os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.
@@ -324,3 +355,10 @@ def test_each_append_of_a_flush_has_its_own_outcome(client: tamp.Client, table: 
     assert [count(client, name) for name in names] == [2] * 20
     with pytest.raises(ValueError, match="any order"):
         client.flush(appends[:1] * 2)
+
+
+def test_files_prints_keys_as_values(client: tamp.Client, table: str, command: Command) -> None:
+    rows = pa.table({"host": ["web", "db"], "at": pa.array([1, 2], pa.timestamp("ms", "UTC"))})
+    client.create_table(table, rows.schema, sort_by=["host", "at"])
+    client.append(table, rows)
+    assert " db,1970-01-01T00:00:00.002Z  web,1970-01-01T00:00:00.001Z " in command("files", table)
