@@ -73,11 +73,14 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 }
 
 func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
+	// The removals of one commit are adjacent and share its outputs, which are checked once.
+	if len(r.removals) == 0 || !slices.Equal(r.removals[len(r.removals)-1].Outputs, rm.Outputs) {
+		for _, output := range rm.Outputs {
+			r.files += int(output.Bytes / outputBytesPerFile)
+		}
+	}
 	r.removals = append(r.removals, removal{Removal: rm, table: table})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
-	for _, output := range rm.Outputs {
-		r.files += int(output.Bytes / outputBytesPerFile)
-	}
 }
 
 // Spare keeps each removal that has a file which something still needs.
