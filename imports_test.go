@@ -23,6 +23,7 @@ var core = map[string][]string{
 	"internal/core/level0":    {"internal/core/level0/wire"},
 	"internal/core/dispatch":  {"internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/catalog"},
+	"internal/core/balance":   {},
 	"internal/core/histogram": {},
 	"internal/core/pace":      {},
 	"internal/core/timing":    {},

@@ -144,6 +144,9 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
 	g.row("Garbage", describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes))
 	printBackupAge(g, s)
+	if len(s.Members) > 1 {
+		g.row("Balancer", s.Balancer.GetSummary())
+	}
 }
 
 func describeGarbage(files, bytes, backupBytes uint64) string {

@@ -25,7 +25,7 @@ func (m *member) leave(ctx context.Context) {
 	for deadline := time.Now().Add(timing.Drain); m.door.sessions.Load() > 0 && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(leavePoll)
 	}
-	// Meanwhile a shard may have returned to this member, as its preferred leader.
+	// Meanwhile a shard may have come back to this member, by an election or a move that was already decided.
 	m.handOver()
 }
 

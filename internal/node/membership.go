@@ -194,6 +194,7 @@ func (n *Node) start(identity *wire.Identity) {
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)
+	m.balancer = newBalancerHost(n, m)
 	m.door.tickedAt.Store(int64(n.now()))
 	hosts := make([]*shardHost, genesis.Shards)
 	for _, id := range shardsOf(m.placement(), m.id) {

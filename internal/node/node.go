@@ -113,6 +113,7 @@ type member struct {
 	addresses *transport.AddressBook
 	transport *transport.Transport
 	door      *doorHost
+	balancer  *balancerHost
 	log       *logHost
 	replicas  atomic.Pointer[replicaSet]
 }

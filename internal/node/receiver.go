@@ -35,6 +35,9 @@ func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
 		for _, report := range parcel.Reports {
 			m.deliverReport(b, from, report)
 		}
+		for _, load := range parcel.Loads {
+			m.balancer.deliver(b, from, load)
+		}
 	})
 }
 

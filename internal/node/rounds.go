@@ -44,6 +44,7 @@ func (n *Node) runMachines(m *member) {
 				}
 			}
 			b.tick(m.door.mailbox)
+			b.tick(m.balancer.mailbox) // Last, since it measures how long it waits behind the others.
 		})
 	}
 }

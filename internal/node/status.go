@@ -80,6 +80,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Placement = m.placement()
 	m.door.describe(status)
+	status.Balancer = m.balancer.status.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()
 	for _, h := range m.hosted() {

@@ -268,6 +268,7 @@ type Parcel struct {
 	ShardMessages []*ShardMessage `protobuf:"bytes,3,rep,name=shard_messages,json=shardMessages,proto3" json:"shard_messages,omitempty"`
 	Forwards      []*Forward      `protobuf:"bytes,4,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	Reports       []*Report       `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	Loads         []*Load         `protobuf:"bytes,150,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +334,13 @@ func (x *Parcel) GetForwards() []*Forward {
 func (x *Parcel) GetReports() []*Report {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *Parcel) GetLoads() []*Load {
+	if x != nil {
+		return x.Loads
 	}
 	return nil
 }
@@ -863,7 +871,7 @@ var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1dproto/tamp/v1/placement.proto\"\xa2\x01\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/load.proto\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1dproto/tamp/v1/placement.proto\"\xa2\x01\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -877,13 +885,14 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"\xfb\x01\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\xa3\x02\n" +
 	"\x06Parcel\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12#\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x0f.tamp.wire.LaneR\x04lane\x12>\n" +
 	"\x0eshard_messages\x18\x03 \x03(\v2\x17.tamp.wire.ShardMessageR\rshardMessages\x12.\n" +
 	"\bforwards\x18\x04 \x03(\v2\x12.tamp.wire.ForwardR\bforwards\x12+\n" +
-	"\areports\x18\x05 \x03(\v2\x11.tamp.wire.ReportR\areports\"Y\n" +
+	"\areports\x18\x05 \x03(\v2\x11.tamp.wire.ReportR\areports\x12&\n" +
+	"\x05loads\x18\x96\x01 \x03(\v2\x0f.tamp.wire.LoadR\x05loads\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +
@@ -957,10 +966,11 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*Move)(nil),                // 13: tamp.wire.Move
 	(*Forward)(nil),             // 14: tamp.wire.Forward
 	(*Report)(nil),              // 15: tamp.wire.Report
-	(*ReplicaMessage)(nil),      // 16: tamp.wire.ReplicaMessage
-	(*Snapshot)(nil),            // 17: tamp.wire.Snapshot
-	(*v1.Genesis)(nil),          // 18: tamp.v1.Genesis
-	(*v1.Placement)(nil),        // 19: tamp.v1.Placement
+	(*Load)(nil),                // 16: tamp.wire.Load
+	(*ReplicaMessage)(nil),      // 17: tamp.wire.ReplicaMessage
+	(*Snapshot)(nil),            // 18: tamp.wire.Snapshot
+	(*v1.Genesis)(nil),          // 19: tamp.v1.Genesis
+	(*v1.Placement)(nil),        // 20: tamp.v1.Placement
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
 	13, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
@@ -969,28 +979,29 @@ var file_internal_wire_transport_proto_depIdxs = []int32{
 	5,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
 	14, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
 	15, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
-	16, // 6: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
-	13, // 7: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
-	1,  // 8: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	17, // 9: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
-	18, // 10: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	13, // 11: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	18, // 12: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	13, // 13: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	19, // 14: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
-	4,  // 15: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	7,  // 16: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	10, // 17: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	2,  // 18: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
-	6,  // 19: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	9,  // 20: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	11, // 21: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	3,  // 22: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 6: tamp.wire.Parcel.loads:type_name -> tamp.wire.Load
+	17, // 7: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
+	13, // 8: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
+	1,  // 9: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
+	18, // 10: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
+	19, // 11: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	13, // 12: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	19, // 13: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	13, // 14: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	20, // 15: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
+	4,  // 16: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 17: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	10, // 18: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 19: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 20: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	9,  // 21: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 22: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 23: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }
@@ -998,6 +1009,7 @@ func file_internal_wire_transport_proto_init() {
 	if File_internal_wire_transport_proto != nil {
 		return
 	}
+	file_internal_wire_load_proto_init()
 	file_internal_wire_peer_proto_init()
 	file_internal_wire_replica_proto_init()
 	type x struct{}

@@ -43,11 +43,13 @@ func (g *trio) run(d time.Duration) (leader uint64) {
 	return g[0].Status().GetLeader()
 }
 
-func TestAShardReturnsToItsPreferredLeader(t *testing.T) {
+func TestALeaderHandsOverOnlyToAMemberOfItsShard(t *testing.T) {
 	g := newTrio()
 	g.run(time.Second)
-	g[0].Replica().TransferLeadership(3)
-	if soon, later := g.run(time.Second), g.run(rebalanceEvery); soon != 3 || later != 1 {
-		t.Errorf("member %d leads, and then member %d", soon, later)
+	g[0].HandOver(4)
+	stayed := g.run(time.Second)
+	g[0].HandOver(3)
+	if moved := g.run(time.Second); stayed != 1 || moved != 3 {
+		t.Errorf("member %d leads, and then member %d", stayed, moved)
 	}
 }

@@ -28,7 +28,6 @@ type leader struct {
 	term          uint64
 	clock         leaseClock
 	began         time.Duration
-	rebalancedAt  time.Duration
 	tickedAt, lag time.Duration
 	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
 
@@ -67,7 +66,7 @@ type proposal struct {
 
 func newLeader(s *Shard, term uint64) *leader {
 	l := &leader{
-		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, rebalancedAt: s.now, tickedAt: s.now,
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, tickedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
 	for _, m := range s.cfg.Genesis.GetMembers() {

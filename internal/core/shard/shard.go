@@ -83,6 +83,9 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 	})
 }
 
+// HandOver asks a leader to hand over to another member. It does nothing unless that one is caught up.
+func (s *Shard) HandOver(member uint64) { s.replica.TransferLeadership(member) }
+
 // Tick is called every replica.TickInterval.
 func (s *Shard) Tick(now time.Duration) {
 	s.now = now
@@ -93,7 +96,6 @@ func (s *Shard) Tick(now time.Duration) {
 	if s.leader != nil {
 		s.leader.measureLag()
 		s.leader.timeEntry()
-		s.leader.rebalance()
 	}
 }
 

@@ -173,6 +173,15 @@ func (t *Transport) Report(to uint64, r *wire.Report) {
 	}
 }
 
+// Broadcast sends the balancer's report to every other member.
+func (t *Transport) Broadcast(load *wire.Load) {
+	size := load.SizeVT()
+	for _, p := range t.allPeers() {
+		p.door.enqueue(size, func(parcel *wire.Parcel) { parcel.Loads = append(parcel.Loads, load) })
+		p.door.flush()
+	}
+}
+
 // Flush sends what is queued, in one frame for each peer and lane unless it is large.
 func (t *Transport) Flush() {
 	for _, p := range t.allPeers() {

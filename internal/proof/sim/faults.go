@@ -61,6 +61,7 @@ func faultKinds() []faultKind {
 		{"stalled disk", check.Effect_EFFECT_OVERLOAD, (*world).stall},
 		{"clock jump", check.Effect_EFFECT_NONE, (*world).jump},
 		{"handover", check.Effect_EFFECT_FAILOVER, (*world).handOver},
+		{"short of CPU, as the balancer sees it", check.Effect_EFFECT_NONE, (*world).starve},
 		{"killed client", check.Effect_EFFECT_NONE, (*world).killClient},
 		{"paused client", check.Effect_EFFECT_CLIENT, func(w *world, _ *node) func() {
 			c := pick(w, w.clients...)

@@ -26,6 +26,8 @@ type node struct {
 	// slowness counts the faults that slow its disk, which does nothing before stalledUntil.
 	slowness     int
 	stalledUntil time.Duration
+	// starvation counts the faults that make it look short of CPU.
+	starvation int
 	// copies are earlier states of disks, for a rollback.
 	copies [][]*disk
 }
@@ -38,6 +40,7 @@ type server struct {
 	doorLoop loop
 	pacer    pace.Pacer
 	paceLoop loop
+	balancer *balancerHost
 	hosts    []*host
 	streams  []*stream
 }
@@ -122,6 +125,7 @@ func (w *world) boot(n *node) {
 		s.paceEntries()
 	}
 	s.tick(&s.doorLoop, s.door.Tick)
+	s.startBalancer()
 	for i, d := range n.disks {
 		if d != nil {
 			s.hosts[i] = s.startHost(w.groups[i], d)

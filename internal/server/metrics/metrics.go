@@ -61,6 +61,7 @@ func (s sink) node(status *tampv1.NodeStatus) {
 		s.with("resource", r.Name).gauge("resource_used_bytes", "The memory or disk in use.", float64(r.UsedBytes))
 		s.with("resource", r.Name).gauge("resource_limit_bytes", "The use at which ingests begin to be refused.", float64(r.LimitBytes))
 	}
+	s.balancer(status.Balancer, status.Id)
 	detail := status.Detail
 	if detail.GetCommitSeconds() == nil {
 		return
@@ -79,6 +80,18 @@ func (s sink) node(status *tampv1.NodeStatus) {
 	s.histogram("commit_seconds", "From a result's arrival at this node until its verdict.", detail.CommitSeconds)
 	s.histogram("start_delay_seconds", "From the change that made a job possible until it was planned.", detail.StartDelaySeconds)
 	s.histogram("batch_commands", "Commands in each log entry that this node proposed.", detail.BatchCommands)
+}
+
+func (s sink) balancer(b *tampv1.BalancerStatus, member uint64) {
+	s.counter("balancer_handovers", "Shards that the balancer has asked this node to hand over.", b.GetHandovers())
+	s.gauge("balancer_paused", "1 if an operator has paused the balancer.", one(b.GetPaused()))
+	for _, m := range b.GetMembers() {
+		if m.Id == member {
+			s.gauge("cpu_wait_seconds", "How long this node's work waited for a processor in the last second, on average.", m.CpuWaitMs/1000)
+			s.gauge("balancer_weight", "The part of an even share of the load that this node is given. It falls while the node is short of CPU.", m.Weight)
+			s.gauge("balancer_excluded", "1 if this node is given no shard to lead for now.", one(m.Excluded != ""))
+		}
+	}
 }
 
 func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {

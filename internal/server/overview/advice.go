@@ -153,6 +153,9 @@ func (c *cluster) warn() {
 	for _, format := range c.unservedFormats() {
 		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
 	}
+	if c.Balancer.Paused {
+		warn(`The balancer is paused. "tamp balancer resume" starts it.`)
+	}
 	t := c.Totals
 	if n := t.MergingPausedTables; n > 0 {
 		warn(`Merging is paused: %s of %d. "tamp resume" starts it.`, english.Plural(int(n), "table", ""), t.Tables)

@@ -30,6 +30,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	c.vetMembers()
 	c.joinShards()
 	c.joinWorkers()
+	c.joinBalancer()
 	for _, m := range members {
 		c.Ready = c.Ready || m.Status.GetReady()
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)

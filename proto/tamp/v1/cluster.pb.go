@@ -267,8 +267,10 @@ type Settings struct {
 	BackupsKept uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
 	// The revision at which the store was last moved, or accepted as it is. Configure sets it, and ignores any that is given.
 	StoreAccepted uint64 `protobuf:"varint,100,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
+	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -383,6 +385,13 @@ func (x *Settings) GetStoreAccepted() uint64 {
 		return x.StoreAccepted
 	}
 	return 0
+}
+
+func (x *Settings) GetBalancerPaused() bool {
+	if x != nil && x.BalancerPaused != nil {
+		return *x.BalancerPaused
+	}
+	return false
 }
 
 type BuildList struct {
@@ -1209,6 +1218,8 @@ type NodeStatus struct {
 	Resources []*Resource `protobuf:"bytes,91,rep,name=resources,proto3" json:"resources,omitempty"`
 	// When the first of this node's certificates expires, in Unix seconds. 0 if it is not secured.
 	CertificateExpiryUnix int64 `protobuf:"varint,92,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	// Unset for the first second.
+	Balancer *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	// The newest that this node knows. Unset before init.
 	Placement *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	// True while this node's door rations new ingests, because their leaders are short of CPU.
@@ -1395,6 +1406,13 @@ func (x *NodeStatus) GetCertificateExpiryUnix() int64 {
 		return x.CertificateExpiryUnix
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetBalancer() *BalancerStatus {
+	if x != nil {
+		return x.Balancer
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetPlacement() *Placement {
@@ -1902,7 +1920,9 @@ type ClusterStatus struct {
 	// The prefix that the caller's credential is limited to. Tables and workers are then only those within it, but totals are of all.
 	Tables string `protobuf:"bytes,121,opt,name=tables,proto3" json:"tables,omitempty"`
 	// Set if a table was named.
-	Diagnosis     *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	Diagnosis *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	// As the member that decides has it.
+	Balancer      *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2049,6 +2069,13 @@ func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
 	return nil
 }
 
+func (x *ClusterStatus) GetBalancer() *BalancerStatus {
+	if x != nil {
+		return x.Balancer
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,140,opt,name=id,proto3" json:"id,omitempty"`
@@ -2141,7 +2168,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2149,7 +2176,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xb3\x03\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xf6\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2163,7 +2190,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
-	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\"#\n" +
+	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\x12-\n" +
+	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
+	"\x10_balancer_paused\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xdc\x02\n" +
 	"\aGenesis\x12\x1d\n" +
@@ -2249,7 +2278,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa3\a\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd9\a\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2275,7 +2304,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x10 \x01(\bR\aserving\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\tresources\x18[ \x03(\v2\x11.tamp.v1.ResourceR\tresources\x126\n" +
-	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x121\n" +
+	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x124\n" +
+	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x1d\n" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
@@ -2315,7 +2345,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xe9\x04\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\x9f\x05\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2334,7 +2364,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
 	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x16\n" +
 	"\x06tables\x18y \x01(\tR\x06tables\x120\n" +
-	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"\xad\x01\n" +
+	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\x124\n" +
+	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\"\xad\x01\n" +
 	"\fMemberStatus\x12\x0f\n" +
 	"\x02id\x18\x8c\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2379,28 +2410,29 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
-	(ReplicaState)(0),     // 0: tamp.v1.ReplicaState
-	(FindingKind)(0),      // 1: tamp.v1.FindingKind
-	(*Store)(nil),         // 2: tamp.v1.Store
-	(*Settings)(nil),      // 3: tamp.v1.Settings
-	(*BuildList)(nil),     // 4: tamp.v1.BuildList
-	(*Genesis)(nil),       // 5: tamp.v1.Genesis
-	(*ShardStatus)(nil),   // 6: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),     // 7: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),    // 8: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),    // 9: tamp.v1.NodeStatus
-	(*Resource)(nil),      // 10: tamp.v1.Resource
-	(*NodeDetail)(nil),    // 11: tamp.v1.NodeDetail
-	(*Histogram)(nil),     // 12: tamp.v1.Histogram
-	(*Worker)(nil),        // 13: tamp.v1.Worker
-	(*Diagnosis)(nil),     // 14: tamp.v1.Diagnosis
-	(*Finding)(nil),       // 15: tamp.v1.Finding
-	(*ClusterStatus)(nil), // 16: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),  // 17: tamp.v1.MemberStatus
-	(*Member)(nil),        // 18: tamp.v1.Member
-	(*History)(nil),       // 19: tamp.v1.History
-	(*Placement)(nil),     // 20: tamp.v1.Placement
-	(*Table)(nil),         // 21: tamp.v1.Table
+	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
+	(FindingKind)(0),       // 1: tamp.v1.FindingKind
+	(*Store)(nil),          // 2: tamp.v1.Store
+	(*Settings)(nil),       // 3: tamp.v1.Settings
+	(*BuildList)(nil),      // 4: tamp.v1.BuildList
+	(*Genesis)(nil),        // 5: tamp.v1.Genesis
+	(*ShardStatus)(nil),    // 6: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),      // 7: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),     // 8: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 10: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
+	(*Histogram)(nil),      // 12: tamp.v1.Histogram
+	(*Worker)(nil),         // 13: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 14: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 15: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 16: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 17: tamp.v1.MemberStatus
+	(*Member)(nil),         // 18: tamp.v1.Member
+	(*History)(nil),        // 19: tamp.v1.History
+	(*BalancerStatus)(nil), // 20: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 21: tamp.v1.Placement
+	(*Table)(nil),          // 22: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2416,31 +2448,33 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	19, // 10: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
 	11, // 11: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
 	10, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	20, // 13: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	13, // 14: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	21, // 15: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 16: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 17: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 18: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 19: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	21, // 20: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 21: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 22: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 23: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 24: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	20, // 25: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 26: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 27: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 28: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	21, // 29: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	19, // 30: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	14, // 31: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	9,  // 32: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 13: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	21, // 14: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	13, // 15: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	22, // 16: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 17: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 18: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 19: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 20: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	22, // 21: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 22: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 23: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 24: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 25: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	21, // 26: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 27: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 28: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 29: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	22, // 30: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	19, // 31: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 32: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	20, // 33: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	9,  // 34: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2448,9 +2482,11 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	if File_proto_tamp_v1_cluster_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_balancer_proto_init()
 	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_table_proto_init()
+	file_proto_tamp_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

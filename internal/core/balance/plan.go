@@ -1,0 +1,123 @@
+package balance
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A member's load is counted in commands a second. It pays once for each command of a shard that it holds, and
+// once more if it leads the shard, which is about what planning jobs and answering the doors add to applying.
+const (
+	// Leading also counts as this many commands. So a lightly loaded cluster evens out the number of
+	// leaders, and does not chase differences that cost a member a few percent of one core.
+	leadingCost = 5000
+	// A move must leave its target below what its source had by half of leadingCost, and this part of the source's load.
+	margin = 0.05
+
+	// An imbalance must last for patience. Plans are far enough apart for the members to report what the last one did.
+	patience, betweenPlans = 2 * period, 2 * period
+	// A plan takes at most this many shards from a member, and gives at most as many to one.
+	movesPerMember = 3
+	// A shard that was moved stays for stayFor. One whose handover came to nothing is passed over for retryAfter.
+	stayFor, retryAfter = 30 * time.Second, 4 * period
+)
+
+// A tally is a member's load, as a plan in the making would leave it.
+type tally struct {
+	*member
+	commands   float64
+	leads      int
+	gave, took int
+}
+
+func (t *tally) load() float64 { return t.commands + leadingCost*float64(t.leads) }
+
+// A candidate is a move that a plan could make.
+type candidate struct {
+	shard    int
+	from, to *tally
+	// before is the source's weighted load. after is the higher of the two members' once the shard has moved.
+	before, after float64
+}
+
+// better prefers to relieve the most loaded member, and then to leave the two most even.
+func (c *candidate) better(than *candidate) bool {
+	return than == nil || c.before > than.before || c.before == than.before && c.after < than.after
+}
+
+// plan returns the moves that are worth making now, the most useful first. It changes nothing.
+func (p *picture) plan(now time.Duration, name func(uint64) string) (changes []*wire.LeaderChange) {
+	tallies, planned := p.tally(), make([]bool, len(p.shards))
+	for {
+		best := p.bestMove(now, tallies, planned)
+		if best == nil {
+			return changes
+		}
+		s, from, to := &p.shards[best.shard], best.from, best.to
+		changes = append(changes, &wire.LeaderChange{
+			Shard: uint32(best.shard), Term: s.term, From: from.id, To: to.id, Reason: reason(from, to, name),
+		})
+		planned[best.shard] = true
+		from.commands, from.leads, from.gave = from.commands-s.rate, from.leads-1, from.gave+1
+		to.commands, to.leads, to.took = to.commands+s.rate, to.leads+1, to.took+1
+	}
+}
+
+func (p *picture) tally() map[uint64]*tally {
+	tallies := make(map[uint64]*tally, len(p.members))
+	for _, m := range p.members {
+		t := &tally{member: m}
+		for _, held := range m.load.GetShards() {
+			if int(held.GetShard()) < len(p.shards) {
+				t.commands += p.shards[held.GetShard()].rate
+			}
+		}
+		tallies[m.id] = t
+	}
+	for _, s := range p.shards {
+		if t := tallies[s.leader]; t != nil {
+			t.commands, t.leads = t.commands+s.rate, t.leads+1
+		}
+	}
+	return tallies
+}
+
+func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned []bool) (best *candidate) {
+	for i, s := range p.shards {
+		from := tallies[s.leader]
+		switch {
+		case from == nil || planned[i] || from.gave == movesPerMember:
+			continue
+		case s.asked != nil && now-s.askedAt < retryAfter, now < s.stayUntil && !from.shortOfCPU():
+			continue
+		}
+		cost := leadingCost + s.rate
+		for _, id := range s.reported.GetKeepingUp() {
+			to := tallies[id]
+			if to == nil || to.took == movesPerMember || to.excluded(now) != "" {
+				continue
+			}
+			c := &candidate{shard: i, from: from, to: to, before: from.load() / from.weight}
+			c.after = max((from.load()-cost)/from.weight, (to.load()+cost)/to.weight)
+			worthwhile := (to.load()+cost+leadingCost/2+margin*from.commands)/to.weight < c.before
+			if worthwhile && c.better(best) {
+				best = c
+			}
+		}
+	}
+	return best
+}
+
+func reason(from, to *tally, name func(uint64) string) string {
+	switch {
+	case from.shortOfCPU():
+		return name(from.id) + " is short of CPU"
+	case from.weight < to.weight:
+		return name(from.id) + " was lately short of CPU"
+	case from.leads > to.leads+1:
+		return fmt.Sprintf("%s leads more shards than %s", name(from.id), name(to.id))
+	}
+	return fmt.Sprintf("%s has busier shards than %s", name(from.id), name(to.id))
+}
