@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"syscall"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -51,7 +52,7 @@ func (e *readError) Unwrap() error { return e.error }
 func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 	failed, ok := errors.AsType[*readError](outage)
 	if !ok {
-		return outage
+		return t.scopeOutage(ctx, outage)
 	}
 	probe := t.Path(probeName)
 	readsProbe := func() bool {
@@ -59,13 +60,29 @@ func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 		return err == nil && b == probeByte
 	}
 	if t.store.Put(ctx, probe, bytes.NewReader([]byte{probeByte}), 1) != nil || !readsProbe() {
-		return outage
+		return t.scopeOutage(ctx, outage)
 	}
 	_, refusal := t.readByte(ctx, failed.path, failed.offset)
 	if refusal == nil || !readsProbe() {
 		return outage
 	}
 	return &BadInputError{failed.path, fmt.Errorf("the store serves other objects, but not this one: %w", refusal)}
+}
+
+// A refusedTableError says that the store does not serve a job, although it answers for objects outside the job's table.
+// The worker must not hold back for it, since other tables' jobs would then wait.
+type refusedTableError struct{ *StoreDownError }
+
+func (e refusedTableError) Unwrap() error { return e.StoreDownError }
+
+// scopeOutage decides whether the store is down as a whole. It asks for an object beside the tables' folders, which
+// nobody has written, so a store that works says that it is missing, or that it may not be read.
+func (t *Task) scopeOutage(ctx context.Context, outage *StoreDownError) error {
+	_, err := t.readByte(ctx, path.Join(path.Dir(path.Dir(t.prefix)), probeName), 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return refusedTableError{outage}
+	}
+	return outage
 }
 
 func (t *Task) readByte(ctx context.Context, path string, offset int64) (byte, error) {

@@ -81,7 +81,8 @@ type BadInputError struct {
 func (e *BadInputError) Error() string { return "bad input " + e.Path + ": " + e.Err.Error() }
 func (e *BadInputError) Unwrap() error { return e.Err }
 
-// StoreDownError says that the object store did not serve. It costs the job no attempt, and the worker backs off.
+// StoreDownError says that the object store did not serve. It costs the job no attempt, and the worker backs off
+// unless the store answers for other tables.
 type StoreDownError struct{ Err error }
 
 func (e *StoreDownError) Error() string { return "the object store did not serve: " + e.Err.Error() }

@@ -176,13 +176,14 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 // giveUp releases a failed attempt with the cause that decides what it costs the job.
 func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
 	release := releaseFor(err)
+	_, onlyItsTable := errors.AsType[refusedTableError](err)
 	if ended := context.Cause(lease.Context()); ended != nil {
 		// Whatever the merger made of being interrupted, neither the job nor its files are at fault.
 		err, release = ended, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK}
 		if errors.Is(ended, client.ErrLeaseLost) {
 			w.warn("attempt given up", lease, err)
 		}
-	} else if release.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN {
+	} else if release.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN && !onlyItsTable {
 		if w.gate.close() {
 			w.warn("holding back until the object store serves", lease, err)
 		}

@@ -308,6 +308,38 @@ func TestStoreOutageCausesNoRetryStormAndEndsByItself(t *testing.T) {
 	})
 }
 
+// refusingStore serves nothing under a prefix, and has no other objects.
+type refusingStore struct{ prefix string }
+
+func (s refusingStore) Get(_ context.Context, path string, _, _ int64) (io.ReadCloser, error) {
+	if path == "in" || strings.HasPrefix(path, s.prefix) {
+		return nil, errDown
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (refusingStore) Put(context.Context, string, io.ReadSeeker, int64) error { return errDown }
+
+func TestATableThatTheStoreRefusesDoesNotHoldAWorkerBack(t *testing.T) {
+	for prefix, holdsBack := range map[string]bool{"t/": false, "": true} {
+		script(t, 1, refusingStore{prefix}, copyInput, func(t *testing.T, r rig) {
+			poll, since := r.Expect("poll"), time.Now()
+			for range 10 {
+				poll.Answer(scripted.Grant(1))
+				release := r.calls(t, 1)["release"][0]
+				if cause := release.Calls[0].GetRelease().GetCause(); cause != storeDown {
+					t.Fatalf("the release's cause is %v", cause)
+				}
+				release.Answer(scripted.Verdict(late))
+				poll = r.calls(t, 1)["poll"][0]
+			}
+			if took := time.Since(since); (took > 100*time.Millisecond) != holdsBack {
+				t.Errorf("with %q refused, ten jobs kept it away for %v", prefix, took)
+			}
+		})
+	}
+}
+
 // The cluster keeps a worker from the tables that it fails in. The worker must stay free for the others.
 func TestFailedMergesDoNotHoldAWorkerBack(t *testing.T) {
 	script(t, 1, nil, func(context.Context, *worker.Task) (worker.Result, error) {
