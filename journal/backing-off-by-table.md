@@ -1,7 +1,8 @@
 # The leader backs off from a worker in one table
 
-**Decision, which stands:** after 20 failures in a row, the leader keeps that worker from the tables that it fails in, with a pause that
-doubles to 4 s. The worker itself holds back only from a store that is down.
+**Decision, which stands:** after 20 failures in a row, the leader keeps that worker from the *failing jobs* of the tables that it fails in, with a pause that
+doubles to 4 s. It leaves their other jobs to other workers for 150 ms, and then gets them. The worker itself holds back only from a store that is down as a whole.
+At first the pause covered all of a table's jobs, which [broke promise 9](#a-sound-job-in-a-failing-table).
 
 ## The problem
 
@@ -33,4 +34,16 @@ Only a job's own faults may lead to quarantine, so the worker looks into the oth
 - **Too large a result** is nobody's. Merging again in the same attempt would leave the first outputs under a token that commits, so the next
   attempt gets a larger target size instead.
 
-A table whose whole prefix the store refuses, writes too, still looks like an outage. It can then delay another table's job by one pause, 4 s at most.
+- **One table or the whole store?** If its own byte cannot be written either, it asks for an object beside the tables' folders, which nobody has written. A store that says
+  "missing" or "not allowed" is up, so the worker does not hold back, and the leader's backoff applies. Before this, a table whose whole prefix was refused delayed the others by up to 4 s.
+  Dropping the worker's gate would have been simpler, but a real outage would then cost an attempt for each waiting job, and one in 4 s for each pair of a worker and a table.
+
+## A sound job in a failing table
+
+With the pause on all of a table's jobs, a table with one failing cell kept its sound jobs waiting for up to 4 s beside idle workers. Promise 9 was reworded to excuse that, and now has its first wording again.
+
+The leader cannot know that a job will fail before it has been tried, so every job must get a first attempt. A job counts as failing once it has failed twice, or once on a worker that is
+backing off from its table. One expired lease does not count, or promise 7 would break in the same way.
+
+The price falls on a broken worker beside a backlog. It used to fail one job in 4 s, and now fails each waiting job once, which is one of the five failures that split a job.
+It still gets none that a sound worker takes within 150 ms. In `TestABrokenWorkerCostsABacklogOneAttemptForEachJob` it has under 40 second attempts in 30 s, and no job is split.

@@ -61,9 +61,11 @@ Jobs by file hold less space, but write five times the files and need a new kind
 - **A tombstone's age is kept for each run, not each file.** A purge takes every island with tombstones in its runs, so it needs no more.
 - **Ages have their own clock.** Shard time stands still in an idle shard, so a purge would never fall due. Logging a tick five times a second for a day was the alternative.
 - **Only the leader plans.** Followers used to keep hints, for a quick failover. Ages are now in the runs, so a new leader can derive everything: `BenchmarkLead` took 0.2 s for a million runs in deep cells,
-  and 2.7 s for half a million cells at rest, in steps of 256 runs. New ingests are planned meanwhile.
+  and [at first](cells-without-jobs.md) 2.7 s for half a million cells at rest. New ingests are planned meanwhile.
 - **The backlog counts only pairs that will merge.** A cell at rest now keeps a few runs. Counting those would leave every script that waits for 0 waiting, and could hold writers back for ever.
-- **One more round may tidy.** The simulator found packs that each lost most of their rows, and left more files than promise 14 allows.
+- **A quiet cell joins the small files that parts have left.** The simulator found packs that each lost most of their rows, and left more files than promise 14 allows. One more round of the same merge
+  mended that, except where the merge was given up for a quarantined file. A run's record now says that parts changed it. The flag is cleared when joining makes no fewer files, so a merger that ignores the target size causes no endless rewriting.
+- **A pack's outputs join the oldest run that has room.** They used to join the oldest, so a merge had to stop at 8,000 files, and no purge reached a tombstone beyond those.
 
 ## Wrong guesses
 

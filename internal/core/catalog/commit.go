@@ -79,11 +79,11 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 
 // replaceInputs ends a job by putting new files in the place of its inputs.
 func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin) {
-	t, output := j.Table, j.output()
+	t, output := j.Table, j.output(len(files))
 	c.endJob(j)
 	c.discard(t, in, Successor{From: from, At: output})
 	if j.merge != nil {
-		c.commitPart(j, files)
+		c.commitPart(j, output, files)
 		return
 	}
 	facts, adjacent := Facts{TombstoneMs: runstore.Never}, j.adjacentThrough()

@@ -74,6 +74,7 @@ func (d *draft) absorb(next *draft) bool {
 		joined, a = append(joined, a[0]), a[1:]
 	}
 	d.facts.TakeRows(next.facts)
+	d.facts.MadeInParts = true
 	d.files, d.packedBytes, next.files = joined, d.packedBytes+next.packedBytes, nil
 	return true
 }

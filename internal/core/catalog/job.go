@@ -49,9 +49,9 @@ func (j *Job) Indivisible() bool {
 }
 
 // output returns the place of the run that the job's outputs become, or join.
-func (j *Job) output() Place {
+func (j *Job) output(files int) Place {
 	if j.merge != nil && j.part.GetPosition() == 0 {
-		return j.merge.Span().FirstPlace()
+		return j.merge.placeOfPack(j, files)
 	}
 	return j.spans[0].FirstPlace()
 }
@@ -61,6 +61,9 @@ func (j *Job) Bytes() uint64 { return j.bytes }
 
 // Worker returns the name of the worker of the job's last attempt.
 func (j *Job) Worker() string { return j.worker }
+
+// LeaseRanOut reports whether the job's last failure was a lease that expired.
+func (j *Job) LeaseRanOut() bool { return j.Trouble.GetReason() == expiryReason }
 
 // spec returns the table's spec as the job's next attempt should see it.
 func (j *Job) spec() *tampv1.TableSpec {

@@ -253,7 +253,7 @@ func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcom
 func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
 	if l := c.leases.byCounter[req.GetCounter()]; l != nil && l.deadlineMs <= c.timeMs {
 		c.totals.ExpiredLeases++
-		c.abandon(l, failure("its lease expired"))
+		c.abandon(l, failure(expiryReason))
 	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {
 		c.closeBlock(b)
 	}

@@ -16,8 +16,8 @@ import (
 //   - A part in place rewrites one file within its own run, and drops no tombstone. Its outputs lie in the file's
 //     key range, so the run stays key-disjoint.
 //   - A pack takes every file of the merge in a key range that none of them straddles. It so holds all of the
-//     merge's rows for those keys, and its outputs may join the merge's oldest run. If that is the cell's oldest,
-//     nothing is left for a tombstone to hide.
+//     merge's rows for those keys, and its outputs may join any of the merge's runs: the oldest, unless that
+//     has no room. If the merge has the cell's oldest run, nothing is left for a tombstone to hide.
 //
 // A round's parts share no file, and one round ends before the next begins. At the end, each run that overlaps
 // nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
@@ -54,6 +54,25 @@ func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
 // HasRunningPart reports whether a worker has a lease on one of the merge's jobs.
 func (m *Merge) HasRunningPart() bool {
 	return slices.ContainsFunc(m.jobs, func(j *Job) bool { return j.lease != nil })
+}
+
+// onlyJoinsFiles reports whether the merge is of one run, to make fewer files of it. One that isolates a bad file has had no round.
+func (m *Merge) onlyJoinsFiles() bool {
+	return len(m.saved.GetPositions()) == 1 && !m.saved.GetPurge() && m.saved.GetRounds() > 0
+}
+
+// placeOfPack returns the run that a pack's outputs join: the oldest that has room for them, or else the smallest.
+func (m *Merge) placeOfPack(j *Job, outputs int) Place {
+	runs := m.Runs()
+	if runs[0].Position != m.Span().First {
+		return m.Span().FirstPlace() // Earlier parts emptied it.
+	}
+	for i := range runs {
+		if fitOneRun(int(runs[i].Facts().Files)+outputs, runs[i].PackedBytes()+len(j.inputs)) {
+			return runs[i].Place
+		}
+	}
+	return slices.MinFunc(runs, func(a, b Run) int { return a.PackedBytes() - b.PackedBytes() }).Place
 }
 
 // Merges returns the merges in parts, oldest first.
@@ -193,21 +212,26 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 }
 
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
-func (c *Catalog) commitPart(j *Job, outputs []File) {
+func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 	m, drafts := j.merge, j.merge.drafts()
 	at := func(position Position) int {
 		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
 	}
-	if at(j.output().Position) < 0 {
+	if at(output.Position) < 0 {
 		// Earlier parts emptied the merge's oldest run.
 		first := m.saved.GetFirstNumber()
-		drafts = slices.Insert(drafts, 0, draft{Place: j.output(), facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
+		drafts = slices.Insert(drafts, 0, draft{Place: output, facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
 	}
-	target := &drafts[at(j.output().Position)]
+	target := &drafts[at(output.Position)]
 	for run := range runstore.Each(j.inputs) {
 		source, taken := &drafts[at(run.Position)], sumRuns(run.Record)
 		source.remove(taken.minKey, taken.maxKey)
 		target.facts.TakeRows(source.facts)
+		if !m.onlyJoinsFiles() {
+			source.facts.MadeInParts, target.facts.MadeInParts = true, true
+		} else if uint64(len(outputs)) >= taken.files && !j.Trouble.GetNarrowed() {
+			target.facts.MadeInParts = false // This merger makes no fewer files, so another try would never end.
+		}
 	}
 	target.insert(outputs)
 	c.saveDrafts(m, drafts)

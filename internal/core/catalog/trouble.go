@@ -11,6 +11,8 @@ import (
 // Enough to find two workers that agree among a few that do not.
 const maxBlames = 8
 
+const expiryReason = "its lease expired"
+
 // Each result that is too large for one commit makes the job's target size this many bits larger. Only after
 // the last widening does it count as a failure, since the merger then seems to ignore the target.
 const widenBits, maxWidenings = 3, 7

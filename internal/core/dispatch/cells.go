@@ -119,10 +119,11 @@ func (t *table) addCell(key catalog.Cell) *cell {
 	return c
 }
 
-// findCell returns a cell that has runs, and whether it was known. If not, it may have tombstones of any age.
-func (t *table) findCell(key catalog.Cell) (c *cell, known bool) {
-	if c = t.known[key]; c != nil {
-		return c, true
+// findCell returns a cell that has runs. If it was not known, it may have tombstones of any age.
+func (t *table) findCell(key catalog.Cell) *cell {
+	c := t.known[key]
+	if c != nil {
+		return c
 	}
 	newest, _ := t.Newest(key)
 	c = t.addCell(key)
@@ -130,7 +131,7 @@ func (t *table) findCell(key catalog.Cell) (c *cell, known bool) {
 	if t.NewestWins() {
 		c.tombstoneMs = longAgoMs
 	}
-	return c, false
+	return c
 }
 
 // Ingested implements catalog.Observer.
@@ -174,13 +175,13 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 		return
 	}
 	t := d.table(of)
-	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && !around[0].Facts().Tombstones.NeedPurge(true)) {
+	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && restsAlone(of, &around[0])) {
 		if c := t.known[s.Cell]; c != nil {
 			d.forget(t, c)
 		}
 		return
 	}
-	c, _ := t.findCell(s.Cell)
+	c := t.findCell(s.Cell)
 	c.spaceUntried, c.quietUntried = true, true
 	d.makeReady(t, c)
 	// If no run is left in the span, its neighbours stand for the blocks that it was in.
@@ -201,6 +202,9 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 		if size := commonBlock(facts.First, facts.Last, fanIn); size > fanIn && (facts.Last+1)%size != 0 {
 			d.hintOnce(t, c, hint{position: run.Position, number: facts.Last, size: fanIn})
 		}
+	}
+	if t.searching && len(c.hints) > 0 {
+		t.noteLatest(c)
 	}
 }
 
@@ -280,10 +284,10 @@ func (t *table) cellInTurn() *cell {
 		t.latest = slices.Delete(t.latest, n-1, n)
 	}
 	switch turn := t.grants % 4; {
-	case t.turns.Len() == 0:
-		return nil
-	case turn == 1 && len(t.latest) > 0:
+	case (turn == 1 || t.searching) && len(t.latest) > 0:
 		return t.latest[len(t.latest)-1]
+	case t.turns.Len() == 0 || t.searching:
+		return nil
 	case turn == 2 && t.deepest.Len() > 0:
 		return t.deepest.top()
 	}
@@ -294,7 +298,7 @@ func (t *table) cellInTurn() *cell {
 func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 	for d.misses < maxMisses {
 		c := t.cellInTurn()
-		if c == nil && pressed(t.Table) {
+		if c == nil && pressed(t.Table) && !t.searching {
 			// Writers wait, so no merge should.
 			if i := slices.IndexFunc(t.timers.items, func(c *cell) bool { return c.quietUntried }); i >= 0 {
 				c = t.timers.items[i]
@@ -302,7 +306,7 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 			}
 		}
 		if c == nil {
-			break
+			return choice{}, false
 		}
 		p := picker{Dispatcher: d, table: t, cell: c, cuts: cuts}
 		found, ok := p.pick()
@@ -318,6 +322,7 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 		}
 		d.misses++
 	}
+	d.startSearch(t)
 	return choice{}, false
 }
 

@@ -43,7 +43,7 @@ func (t *table) setCellAside(c catalog.Cell) {
 
 // setCutsAside notes a table that leaves the queue while it has jobs with cut keys.
 func (d *Dispatcher) setCutsAside(t *table) {
-	if d.firstDue(t, &t.cutJobs) != nil {
+	if d.dueCut(t) != nil {
 		t.listForCutters()
 		d.waitingForCutters = append(d.waitingForCutters, t)
 	}
@@ -53,7 +53,7 @@ func (d *Dispatcher) setCutsAside(t *table) {
 // the planning of an entry's grants, so that it takes no lease from a cutter that has just come.
 func (d *Dispatcher) giveUpWithoutCutters() {
 	for _, t := range d.waitingForCutters {
-		w := d.firstDue(t, &t.cutJobs)
+		w := d.dueCut(t)
 		if w == nil || d.now-t.format.cutterSeen < cutterPatience || t.unsettled > 0 || w.Merge().HasRunningPart() {
 			continue
 		}
@@ -64,7 +64,7 @@ func (d *Dispatcher) giveUpWithoutCutters() {
 	d.waitingForCutters = nil
 }
 
-// noteCutter brings one table back for a cutter's claim, and one of its cells.
+// noteCutter brings one table back for a cutter's claim, and the next of its cells that may have work.
 func (d *Dispatcher) noteCutter(f *format) {
 	f.cutterSeen = d.now
 	if len(f.forCutters) == 0 {
@@ -76,16 +76,15 @@ func (d *Dispatcher) noteCutter(f *format) {
 		return
 	}
 	t.enqueue()
-	if len(t.asideCells) == 0 {
-		return
-	}
-	c := t.asideCells[0]
-	t.asideCells = t.asideCells[1:]
-	delete(t.isAside, c)
-	// It is scanned now, or another worker's claim could set it aside again before this one saw it.
-	if s := newScan(t.Table, onlyCell(c)); s != nil {
-		if _, done := d.scanTurn(s); !done {
-			d.scans = append(d.scans, s)
+	for n, before := 0, t.turns.Len(); n < maxMisses && len(t.asideCells) > 0 && t.turns.Len() == before; n++ {
+		c := t.asideCells[0]
+		t.asideCells = t.asideCells[1:]
+		delete(t.isAside, c)
+		// It is scanned now, or another worker's claim could set it aside again before this one saw it.
+		if s := newScan(t.Table, onlyCell(c)); s != nil {
+			if _, done := d.scanTurn(s); !done {
+				d.scans = append(d.scans, s)
+			}
 		}
 	}
 	if len(t.asideCells) > 0 {

@@ -61,13 +61,13 @@ type plans struct {
 	turn     int       // Rotates among the formats of a poll.
 	timers   indexedHeap[*table]
 	scans    []*scan
+	searches []*table
 	retries  retries
 	failures failures
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
 	waitingForCutters []*table
-	tidied            map[catalog.JobID]bool // Merges that have had their one round for tidying.
 
 	waited time.Duration
 	misses int
@@ -84,6 +84,8 @@ type format struct {
 	// When a worker that honours cut keys last asked for a job.
 	cutterSeen time.Duration
 	forCutters []*table
+	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
+	lastClaimCuts bool
 
 	ready       workload
 	offered     bool    // The last offer had a job for any worker.
@@ -97,12 +99,13 @@ type table struct {
 	format *format
 	share
 	cells
-	waitingJobs
+	waiting waitingJobs
 	setAside
 	ready     workload
 	tentative catalog.Positions
 	unsettled int // Its share of its format's tentative grants.
 	timerSlot int
+	searching bool   // See search.go.
 	fanIn     uint32 // That of its cells' hints.
 	// How many jobs it has been given, which decides where it looks for the next.
 	grants int
@@ -116,7 +119,7 @@ func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
-		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(), tidied: map[catalog.JobID]bool{},
+		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 	}
 	d.catalog.Observe(d)
 	for t := range d.catalog.TablesAfter(0) {
@@ -154,6 +157,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	}
 	d.scanStep()
 	d.wakeCells()
+	d.searchStep()
 	d.wakeRetries()
 	d.failures.prune(now)
 }
@@ -186,9 +190,9 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 		name := of.Spec().GetFormat()
 		i, found := d.findFormat(name)
 		if !found {
-			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(d.now), cutterSeen: d.now})
+			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true})
 		}
-		t = &table{Table: of, format: d.formats[i], cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waitingJobs: newWaitingJobs()}
+		t = &table{Table: of, format: d.formats[i], cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waiting: newWaitingJobs()}
 		d.tables[of.ID()] = t
 	}
 	return t
@@ -218,8 +222,11 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(n), NeedsCuts: true, Clock: clock, Finish: clock})
 		}
 	}
-	return offers, d.misses >= maxMisses || len(d.scans) > 0
+	return offers, d.looking()
 }
+
+// looking reports whether there may be jobs that the dispatcher has not had the time to find.
+func (d *Dispatcher) looking() bool { return d.misses >= maxMisses || len(d.scans)+len(d.searches) > 0 }
 
 // TakeDecisions returns the commands, other than grants, that were decided on since the last call.
 // Each must be settled.

@@ -83,7 +83,7 @@ func (r *rig) plan(worker string) *wire.Grant {
 	for {
 		r.SetTime(r.now)
 		g := r.Plan(claim, 1)
-		more := len(r.scans)+len(r.decisions) > 0 || r.misses >= maxMisses || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters) > 0)
+		more := len(r.decisions) > 0 || r.looking() || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters) > 0)
 		if r.decide(); g != nil || !more {
 			return g
 		}

@@ -61,7 +61,7 @@ func explainMerges(t *table) string {
 
 // explainReady looks for a job as an offer would.
 func (d *Dispatcher) explainReady(t *table, found *findings) {
-	c, ok := d.nextOf(t, true)
+	c, ok := d.nextOf(t, 0)
 	switch {
 	case ok && c.needsCuts():
 		found.add(tampv1.FindingKind_FINDING_KIND_READY,
@@ -69,7 +69,7 @@ func (d *Dispatcher) explainReady(t *table, found *findings) {
 			humanize.IBytes(t.Spec().GetPolicy().GetFullRunBytes()))
 	case ok:
 		found.add(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot.")
-	case d.misses >= maxMisses || d.scanning(t.Table):
+	case t.searching || d.scanning(t.Table):
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, "The leader is still looking through the table's runs. Ask again in a moment.")
 	}
 }
@@ -118,7 +118,11 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 		}
 	}
 	in := func(ms int64) time.Duration { return roundUp(time.Duration(max(0, ms-d.ageMs())) * time.Millisecond) }
-	if c := quiet; c != nil {
+	if c := quiet; c != nil && quietRuns == 1 {
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+			"Partition %q, window %d has a run of many small files. If no more arrive, they are joined in %v.",
+			c.Partition, c.Window, in(c.arrivedMs+int64(policy.GetQuietMs())))
+	} else if c != nil {
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
 			"Partition %q, window %d has %d runs to merge, and a job starts after every %d ingests. If no more arrive, they merge in %v.",
 			c.Partition, c.Window, quietRuns, policy.GetFanIn(), in(c.arrivedMs+int64(policy.GetQuietMs())))

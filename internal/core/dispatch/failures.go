@@ -12,12 +12,18 @@ import (
 // But a worker that keeps failing may be sound, and have met tables that nobody can merge. So the leader
 // backs off from each pair of a worker and a table: the worker stays free for other tables, and the table
 // for other workers.
+//
+// The backoff holds only for jobs that are failing themselves. Any other job is promised a start within a second,
+// so the worker gets it once other workers have had a moment to take it first. A broken worker thus costs a job at
+// most one attempt, beyond the one for each pause.
 
 const (
 	// Backoff starts after this many failures in a row, of a worker in one table or in all.
 	failuresInARow = 20
 	firstPause     = 100 * time.Millisecond
 	maxPause       = 4 * time.Second
+	// During a pause, the worker leaves a table's other jobs to sound workers for this long.
+	headStart = 150 * time.Millisecond
 	// A worker that has not failed for this long is forgotten.
 	failureMemory = time.Minute
 )
@@ -45,8 +51,7 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 		w.inARow = 0
 		delete(w.tables, table)
 	}
-	// A bad input is no sign of a broken worker, and a worker backs off from a store by itself.
-	if end.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_FAILED && end.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT {
+	if !mayBeWorkersFault(end.Cause) {
 		return
 	}
 	if w == nil {
@@ -69,9 +74,23 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	}
 }
 
-// mayTry reports whether the worker, which may be nil, may have a job of a table now.
-func (w *failingWorker) mayTry(now time.Duration, table catalog.TableID) bool {
-	return w == nil || w.tables[table] == nil || now >= w.tables[table].until
+// mayBeWorkersFault reports whether another worker might have done better. A bad input is no sign of that. A store that
+// does not serve is, since it may refuse only this worker.
+func mayBeWorkersFault(cause tampv1.ReleaseCause) bool {
+	return cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT ||
+		cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+}
+
+// paused reports whether the worker, which may be nil, is in a pause of its backoff from a table.
+func (w *failingWorker) paused(now time.Duration, table catalog.TableID) bool {
+	return w != nil && w.tables[table] != nil && now < w.tables[table].until
+}
+
+// jobIsFailing reports whether a job has failed twice, or once on a worker that keeps failing its table. A single lease
+// that ran out does not count, since promise 7 bounds the wait for the next.
+func (f *failures) jobIsFailing(now time.Duration, j *catalog.Job) bool {
+	failed := j.Trouble.GetFailures() + j.Trouble.GetOutages()
+	return failed > 1 || (failed == 1 && !j.LeaseRanOut() && f.workers[j.Worker()].paused(now, j.Table.ID()))
 }
 
 // tries starts the next pause at a grant, so that only one slot of the worker is let through in each.

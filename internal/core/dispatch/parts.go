@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -47,7 +46,10 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 		p.oldest = runs[0].Position
 	}
 	islands := catalog.Islands(runs)
-	parts := p.round(islands)
+	var parts []*wire.Part
+	if len(runs) > 1 || c.purge {
+		parts = p.round(islands)
+	}
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
 	}
@@ -65,9 +67,6 @@ func (d *Dispatcher) RoundEnded(m *catalog.Merge) { d.idleMerges = append(d.idle
 func (d *Dispatcher) planNextRound() {
 	// The first limit keeps the step short, and the second keeps its entry small even if keys are long.
 	const filesPerStep, bytesPerStep = 16384, 1 << 20
-	if len(d.idleMerges) > 0 {
-		maps.DeleteFunc(d.tidied, func(id catalog.JobID, _ bool) bool { return d.catalog.Merge(id) == nil })
-	}
 	for files, bytes := 0, 0; len(d.idleMerges) > 0 && files < filesPerStep && bytes < bytesPerStep; d.idleMerges = d.idleMerges[1:] {
 		m := d.catalog.Merge(d.idleMerges[0])
 		if m == nil || !m.BetweenRounds() {
@@ -79,12 +78,8 @@ func (d *Dispatcher) planNextRound() {
 		if state.GetMayDropTombstones() {
 			p.oldest = m.Span().First
 		}
-		switch {
-		case !state.GetEnding():
+		if !state.GetEnding() {
 			round.Parts = p.round(catalog.Islands(m.Runs()))
-		case !d.tidied[m.ID()] && state.GetRounds() > 0 && state.GetRounds() <= maxCutRounds+1:
-			round.Parts = p.tidy(catalog.Islands(m.Runs()))
-			d.tidied[m.ID()] = true
 		}
 		for _, run := range m.Runs() {
 			files += int(run.Facts().Files)
@@ -116,8 +111,7 @@ func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
 	return parts
 }
 
-// tidy returns one more round of packs if the files average under half of the target size, as when each pack has lost
-// most of its rows. A small file then joins its neighbour even if that is large.
+// tidy returns a round of packs if there are too many files. A small file then joins its neighbour even if that is large.
 func (p *partPlanner) tidy(islands []catalog.Island) []*wire.Part {
 	var files, bytes uint64
 	for i := range islands {
@@ -125,7 +119,7 @@ func (p *partPlanner) tidy(islands []catalog.Island) []*wire.Part {
 			files, bytes = files+1, bytes+islands[i].Bytes
 		}
 	}
-	if files <= 1+2*bytes/p.policy.GetTargetFileBytes() {
+	if !tooManyFiles(p.policy.GetTargetFileBytes(), files, bytes) {
 		return nil
 	}
 	p.tidies = true
@@ -162,9 +156,10 @@ func (p *partPlanner) spares(island *catalog.Island) bool {
 	return island.Bytes >= p.policy.GetTargetFileBytes()/2
 }
 
-// jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata.
+// jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata. A job can always fill one output.
 func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
-	return max(float64(bytes)/float64(p.policy.GetFullRunBytes()), float64(packedBytes)/(catalog.MaxJobPackedBytes/2))
+	jobBytes := max(p.policy.GetFullRunBytes(), p.policy.GetTargetFileBytes())
+	return max(float64(bytes)/float64(jobBytes), float64(packedBytes)/(catalog.MaxJobPackedBytes/2))
 }
 
 // cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of

@@ -16,7 +16,7 @@ import (
 //  2. Tiers: a cell numbers its ingested runs, and the numbers form aligned blocks of fan-in, its square, and so on.
 //     A block merges once it is complete, whatever its bytes, so the order of commits changes nothing.
 //  3. Forced, or quiet with a quarter as much above the oldest run in a newest-wins table: everything.
-//  4. Quiet: the newest runs.
+//  4. Quiet: the newest runs. Then, by itself, any run that a merge in parts has left with too many small files.
 //  5. Purge: the oldest runs, when a tombstone in them is nearly as old as the purge period.
 //
 // Rules 2 and 4 trim their choice: they leave out the oldest run while it is over twice the rest. So a byte is
@@ -164,9 +164,11 @@ func (p *picker) worthwhile(runs []seenRun) bool {
 	if len(runs) < 2 {
 		return false
 	}
-	if !runs[0].Full || catalog.Joinable(&runs[0].Run, &runs[1].Run) {
-		return true
-	}
+	return !runs[0].Full || catalog.Joinable(&runs[0].Run, &runs[1].Run) || p.hasParts(runs)
+}
+
+// hasParts reports whether a merge of some runs would rewrite any file.
+func (p *picker) hasParts(runs []seenRun) bool {
 	round := firstRound(p.table.Table, &choice{inputs: runs}, p.cuts)
 	return round == nil || len(round.GetParts()) > 0
 }
@@ -178,7 +180,6 @@ func (p *picker) oldestFree() (free, rest []seenRun) {
 	for n < min(len(runs), widest(p.policy())) && !runs[n].held && !runs[n].barred {
 		n++
 	}
-	n = p.fitting(slices.Values(runs[:n]))
 	return runs[:n], runs[n:]
 }
 
@@ -231,6 +232,7 @@ func (p *picker) space() []seenRun {
 		return nil
 	}
 	free, _ := p.oldestFree()
+	free = free[:p.fitting(slices.Values(free))]
 	full := p.policy().GetFullRunBytes()
 	for n := 2; n <= len(free); n++ {
 		if weightOf(free[:n]).Bytes/2 >= full && !p.firstOutweighs(free[:n], 2) {
@@ -344,6 +346,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 	if !quiet && !forced {
 		return nil
 	}
+	var toTidy []seenRun
 	stretch, fromOldest := p.view[:0], true
 	defer func() { p.view = stretch }()
 	for run := range t.RunsIn(p.cell.Cell) {
@@ -352,11 +355,15 @@ func (p *picker) settle(quiet bool) []seenRun {
 			if runs := p.newest(stretch); p.worthwhile(runs) {
 				return runs
 			}
-			if forced = false; !quiet {
-				return nil
+			if !quiet {
+				return toTidy
 			}
+			forced = false
 		}
 		r := p.see(run)
+		if toTidy == nil && !r.held && !r.barred && fragmented(t.Table, &r) && p.hasParts([]seenRun{r}) {
+			toTidy = []seenRun{r}
+		}
 		switch {
 		case r.held:
 			return nil
@@ -371,7 +378,10 @@ func (p *picker) settle(quiet bool) []seenRun {
 			stretch = append(stretch, r)
 		}
 	}
-	return p.settleStretch(stretch, forced, fromOldest)
+	if runs := p.settleStretch(stretch, forced, fromOldest); runs != nil {
+		return runs
+	}
+	return toTidy
 }
 
 func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []seenRun {
@@ -389,12 +399,18 @@ func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []see
 	return runs
 }
 
+// purgeDue reports whether a cell may have a tombstone that must go now.
+func (d *Dispatcher) purgeDue(t *table, c *cell) bool {
+	return c.tombstoneMs != runstore.Never && (purgeDueMs(t.Spec().GetPolicy(), c.tombstoneMs) <= d.ageMs() || t.Forced(catalog.Place{Cell: c.Cell}))
+}
+
 // purge returns the oldest free runs if a tombstone in them must go. Younger ones go with it, or they would bring
 // the next purge forward. If it may lie beyond more runs than one merge can have, those are merged first.
+// The limits on a merge's metadata do not apply, since the catalog puts each pack's outputs in a run that has room.
 // It also brings the cell's time of its oldest tombstone up to date.
 func (p *picker) purge() (runs []seenRun, purge bool) {
 	c, t := p.cell, p.table
-	if c.tombstoneMs == runstore.Never || (purgeDueMs(p.policy(), c.tombstoneMs) > p.ageMs() && !t.Forced(catalog.Place{Cell: c.Cell})) {
+	if !p.purgeDue(t, c) {
 		return nil, false
 	}
 	free, rest := p.oldestFree()
@@ -408,7 +424,7 @@ func (p *picker) purge() (runs []seenRun, purge bool) {
 		}
 	}
 	switch {
-	case len(rest) == 0 || rest[0].barred || (!rest[0].held && len(free) < widest(p.policy())):
+	case len(rest) == 0 || rest[0].barred:
 		c.tombstoneMs = oldest // No merge can reach any others.
 	case len(free) > 0:
 		// The tombstones beyond came in later ingests than these runs.

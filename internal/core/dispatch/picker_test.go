@@ -226,6 +226,68 @@ func TestAMergeThatLosesMostOfItsRowsLeavesFewFiles(t *testing.T) {
 	}
 }
 
+// Each pack leaves one small file. The merge is then given up, as it is for a quarantined part.
+func TestTheSmallFilesOfAMergeThatWasGivenUpAreJoined(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		e := smallEngine(t)
+		e.put(keysFrom(0, 8*fullRows, 1), false)
+		e.put(slices.DeleteFunc(keysFrom(0, 8*fullRows, 1), func(key int) bool { return key%64 == 0 }), true)
+		for len(e.catalog.Merges()) == 0 || e.runs() > 1 {
+			job := e.start()
+			if !job.GetLease().GetJob().GetMayDropTombstones() || e.table().Info().GetRows() > 2*fullRows {
+				e.finish(job)
+				continue
+			}
+			bad := inputs(job)[len(inputs(job))-1].GetFiles()[0].GetPath()
+			e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
+			e.fail(e.grant(e.plan("other")), tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
+			break
+		}
+		for range 3 {
+			if newLeader {
+				e.lead()
+			}
+			e.SetTime(e.now + quarantineRetry)
+			e.finishAll()
+		}
+		if e.mustHold(1); e.table().Info().GetFiles() > 3 {
+			t.Errorf("8 rows are in %d files", e.table().Info().GetFiles())
+		}
+	}
+}
+
+func TestPartsFillATargetSizeThatIsAboveTheFullSize(t *testing.T) {
+	e := smallEngine(t)
+	for run := range 2 {
+		e.put(keysFrom(run, 8*fullRows, 2), false)
+	}
+	e.alterNow(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{TargetFileBytes: 4 * fullRows * rowBytes}})
+	e.finishAll()
+	if e.mustHold(1); e.table().Info().GetFiles() > 1+2*16/4 {
+		t.Errorf("four times the target size is in %d files", e.table().Info().GetFiles())
+	}
+}
+
+func TestRunsWithAsManyFilesAsARunMayHaveArePurged(t *testing.T) {
+	const files = maxRunFiles + 1500
+	e := newEngine(newRig(t, &tampv1.Policy{TargetFileBytes: 2 * rowBytes, FullRunBytes: 1000 * rowBytes}, "t"))
+	for run := range 2 {
+		e.put(keysFrom(run*2*files, 2*files, 1), false)
+	}
+	e.put([]int{5}, true)
+	e.put(keysFrom(2*files, 1000, 2), true)
+	e.SetTime(22 * time.Hour)
+	e.finishAll()
+	if err := e.check(); err != nil || e.table().Info().GetRows() != 4*files-1001 {
+		t.Fatalf("%d rows are left of %d: %v", e.table().Info().GetRows(), 4*files, err)
+	}
+	for _, run := range e.list() {
+		if len(run.GetFiles()) > 10_000 {
+			t.Errorf("a run has %d files, which no import takes", len(run.GetFiles()))
+		}
+	}
+}
+
 func TestAQuarantinedFileOfALargeRunIsReplacedAloneOrWithItsRun(t *testing.T) {
 	for _, whole := range []bool{false, true} {
 		e := smallEngine(t)

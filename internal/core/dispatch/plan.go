@@ -19,6 +19,14 @@ type taker struct {
 	failing *failingWorker // Nil unless it has lately failed.
 }
 
+// barred returns the kinds of job that the worker may never have.
+func (by taker) barred() jobKind {
+	if by.cuts {
+		return 0
+	}
+	return hasCutKeys
+}
+
 // A choice is a waiting job, or the inputs of a new merge.
 type choice struct {
 	table *table
@@ -43,17 +51,20 @@ func (c *choice) bytes() uint64 {
 func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
 	for t := f.queue.next(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.next(by.tables) {
-		mayTry := by.failing.mayTry(d.now, t.ID())
-		if mayTry {
-			c, ok = d.nextOf(t, by.cuts)
+		barred, paused := by.barred(), by.failing.paused(d.now, t.ID())
+		if paused {
+			barred |= isFailing
+		}
+		if !paused || d.longestWait(t, barred) >= headStart {
+			c, ok = d.nextOf(t, barred)
 		}
 		if ok || d.misses >= maxMisses {
 			break
 		}
-		if mayTry {
-			d.setCutsAside(t)
-		} else {
+		if paused {
 			passed = append(passed, t)
+		} else {
+			d.setCutsAside(t)
 		}
 		f.queue.remove(t)
 		f.granted = 0
@@ -68,12 +79,26 @@ func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 	return c, ok
 }
 
+// longestWait returns for how long a table may have had a job ready, not counting those of the barred kinds.
+func (d *Dispatcher) longestWait(t *table, barred jobKind) time.Duration {
+	since := d.now
+	if w := d.dueJob(t, barred); w != nil {
+		since = w.since
+	}
+	if first := t.turns.Front(); first != nil {
+		since = min(since, first.Value.(*cell).since)
+	} else if pressed(t.Table) {
+		return headStart // Its cells merge without having been ready.
+	}
+	return d.now - since
+}
+
 // nextOf finds the job that a table should start next. Retries go first. New jobs go before the parts of large
 // merges, which keeps cells shallow, but parts have one turn in four.
-func (d *Dispatcher) nextOf(t *table, cuts bool) (choice, bool) {
-	w := d.dueJob(t, cuts)
+func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
+	w := d.dueJob(t, barred)
 	if w == nil || (w.rank != 0 && t.grants%4 != 3) {
-		c, ok := d.nextInCells(t, cuts)
+		c, ok := d.nextInCells(t, barred&hasCutKeys == 0)
 		if w == nil || (ok && (t.OpenMerges() < maxOpenMerges || c.bytes() < w.rank)) {
 			c.table = t
 			return c, ok
@@ -95,6 +120,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			continue
 		}
 		f := d.formats[i]
+		f.lastClaimCuts = by.cuts
 		if by.cuts {
 			d.noteCutter(f)
 		}

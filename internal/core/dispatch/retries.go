@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -110,22 +111,29 @@ func (d *Dispatcher) wakeRetries() {
 		if j := d.catalog.Waiting(next.job); j == nil {
 			delete(d.retries.due, next.job)
 		} else {
-			d.table(j.Table).addWaiting(j, d.now)
+			d.addWaiting(j)
 		}
 	}
 }
 
-// waitingJobs are a table's jobs that are due for an attempt. Those with cut keys are apart, since not every
-// worker may have them.
-type waitingJobs struct {
-	plainJobs, cutJobs indexedHeap[*waitingJob]
-}
+// A jobKind is a set of reasons why not every worker may have a job.
+type jobKind uint8
+
+const (
+	hasCutKeys jobKind = 1 << iota
+	isFailing
+	jobKinds
+)
+
+// waitingJobs are a table's jobs that are due for an attempt, by kind.
+type waitingJobs [jobKinds]indexedHeap[*waitingJob]
 
 type waitingJob struct {
 	*catalog.Job
 	// 0 for a retry or a submitted job, which goes before any new one. For a part's first attempt it is the size
 	// of its merge, so the smallest merge ends first.
 	rank  uint64
+	kind  jobKind
 	since time.Duration
 	slot  int
 }
@@ -140,36 +148,37 @@ func (a *waitingJob) before(b *waitingJob) bool {
 	return a.ID < b.ID
 }
 
-func newWaitingJobs() waitingJobs {
-	h := indexedHeap[*waitingJob]{less: (*waitingJob).before, slot: func(j *waitingJob) *int { return &j.slot }}
-	return waitingJobs{h, h}
-}
-
-func (t *table) heapOf(j *catalog.Job) *indexedHeap[*waitingJob] {
-	if j.HasCutKeys() {
-		return &t.cutJobs
+func newWaitingJobs() (jobs waitingJobs) {
+	for kind := range jobs {
+		jobs[kind] = indexedHeap[*waitingJob]{less: (*waitingJob).before, slot: func(j *waitingJob) *int { return &j.slot }}
 	}
-	return &t.plainJobs
+	return jobs
 }
 
-func (t *table) addWaiting(j *catalog.Job, now time.Duration) {
-	w := &waitingJob{Job: j, since: now}
+func (d *Dispatcher) addWaiting(j *catalog.Job) {
+	t, w := d.table(j.Table), &waitingJob{Job: j, since: d.now}
 	if j.Merge() != nil && j.Trouble == nil {
 		w.rank = j.Merge().State().GetBytes()
 	}
-	t.heapOf(j).set(w)
+	if j.HasCutKeys() {
+		w.kind |= hasCutKeys
+	}
+	if d.failures.jobIsFailing(d.now, j) {
+		w.kind |= isFailing
+	}
+	t.waiting[w.kind].set(w)
 	t.count(workload{jobs: 1, jobBytes: int64(j.Bytes())})
 	t.enqueue()
 }
 
 func (t *table) removeWaiting(w *waitingJob) {
-	t.heapOf(w.Job).remove(w)
+	t.waiting[w.kind].remove(w)
 	t.count(workload{jobs: -1, jobBytes: -int64(w.Bytes())})
 }
 
-// firstDue returns the first job of a heap that is still due for an attempt, or nil.
-func (d *Dispatcher) firstDue(t *table, jobs *indexedHeap[*waitingJob]) *waitingJob {
-	for w := jobs.top(); w != nil; w = jobs.top() {
+// firstDue returns a table's first job of a kind that is still due for an attempt, or nil.
+func (d *Dispatcher) firstDue(t *table, kind jobKind) *waitingJob {
+	for w := t.waiting[kind].top(); w != nil; w = t.waiting[kind].top() {
 		if due, ok := d.retries.due[w.ID]; ok && due <= d.now {
 			if t.Merging() && d.catalog.Waiting(w.ID) != nil {
 				return w
@@ -181,11 +190,24 @@ func (d *Dispatcher) firstDue(t *table, jobs *indexedHeap[*waitingJob]) *waiting
 	return nil
 }
 
-// dueJob returns the table's waiting job that should have the next attempt, or nil.
-func (d *Dispatcher) dueJob(t *table, cuts bool) *waitingJob {
-	plain := d.firstDue(t, &t.plainJobs)
-	if cut := d.firstDue(t, &t.cutJobs); cuts && cut != nil && (plain == nil || cut.before(plain)) {
-		return cut
+// dueJob returns the waiting job that should have a table's next attempt, or nil. It leaves out the jobs that have any
+// of the barred kinds.
+func (d *Dispatcher) dueJob(t *table, barred jobKind) (first *waitingJob) {
+	if t.ready.jobs == 0 {
+		return nil
 	}
-	return plain
+	for kind := range jobKinds {
+		if kind&barred != 0 {
+			continue
+		}
+		if w := d.firstDue(t, kind); w != nil && (first == nil || w.before(first)) {
+			first = w
+		}
+	}
+	return first
+}
+
+// dueCut returns one of a table's waiting jobs that have cut keys, or nil.
+func (d *Dispatcher) dueCut(t *table) *waitingJob {
+	return cmp.Or(d.firstDue(t, hasCutKeys), d.firstDue(t, hasCutKeys|isFailing))
 }

@@ -10,10 +10,14 @@ import (
 )
 
 const (
-	// One step of the loop reads this many runs, which takes under a millisecond.
-	scanStepRuns = 256
-	// Tables take turns of this many, so that a huge one keeps no other waiting.
-	scanTurnRuns = 128
+	// One step of the loop does this much work, which takes under a millisecond. Reading a run counts as 1.
+	scanStepWork = 4096
+	// Tables take turns of this much, so that a huge one keeps no other waiting.
+	scanTurnWork = 1024
+	// Noting a cell that is not at rest, or a run in it, counts as this much more.
+	cellWork, runWork = 8, 2
+	// A cell with more runs than this is not taken to be at rest.
+	maxRunsAtRest = 64
 )
 
 // A scan derives hints and timers from a table's runs, a few at a time. What changes meanwhile is reported by the
@@ -68,11 +72,13 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	if t == nil {
 		return
 	}
-	for _, w := range slices.Concat(t.plainJobs.items, t.cutJobs.items) {
-		delete(d.retries.due, w.ID)
+	for _, jobs := range t.waiting {
+		for _, w := range jobs.items {
+			delete(d.retries.due, w.ID)
+		}
 	}
 	t.count(workload{jobs: t.ready.jobs, jobBytes: t.ready.jobBytes}.negated())
-	t.waitingJobs, t.asideCells, t.isAside = newWaitingJobs(), nil, nil
+	t.waiting, t.asideCells, t.isAside = newWaitingJobs(), nil, nil
 	// The scan brings each cell up to date, which costs far less than making them all again. But hints are
 	// for blocks of one fan-in.
 	if fanIn := of.Spec().GetPolicy().GetFanIn(); !planned(of) || fanIn != t.fanIn {
@@ -92,47 +98,65 @@ func (d *Dispatcher) scanning(t *catalog.Table) bool {
 }
 
 func (d *Dispatcher) scanStep() {
-	for left := scanStepRuns; left > 0 && len(d.scans) > 0; {
+	for left := scanStepWork; left > 0 && len(d.scans) > 0; {
 		s := d.scans[0]
-		read, done := d.scanTurn(s)
+		work, done := d.scanTurn(s)
 		d.scans[0] = nil
-		d.scans, left = d.scans[1:], left-read-1
+		d.scans, left = d.scans[1:], left-work-cellWork
 		if !done {
 			d.scans = append(d.scans, s)
 		}
 	}
 }
 
-func (d *Dispatcher) scanTurn(s *scan) (read int, done bool) {
+// scanTurn gathers each cell's runs before it notes anything of them, since most cells of a large table are at rest.
+func (d *Dispatcher) scanTurn(s *scan) (work int, done bool) {
+	runs := d.view[:0]
+	defer func() { d.view = runs }()
 	for run := range s.table.StoredFrom(s.next) {
-		if read == scanTurnRuns {
-			s.next = run.Place
-			return read, false
+		if n := len(runs); n > 0 && (run.Cell != runs[0].Cell || n == maxRunsAtRest) {
+			work += d.scanRuns(s, runs, run.Cell != runs[0].Cell)
+			runs = runs[:0]
 		}
-		read++
+		if len(runs) == 0 && work >= scanTurnWork {
+			s.next = run.Place
+			return work, false
+		}
+		work++
 		if run.In(s.cells) {
 			if s.table.Live(run) {
-				d.scanRun(s, run)
+				runs = append(runs, seenRun{Run: *run, Facts: run.Facts()})
 			}
 		} else if s.cells.Partition != nil {
 			break // It is past the last window of the only partition.
 		}
 	}
-	return read, true
+	return work + d.scanRuns(s, runs, true), true
 }
 
-func (d *Dispatcher) scanRun(s *scan, run *catalog.Run) {
-	facts, oldest := run.Facts(), s.lastBytes == 0 || s.lastCell != run.Cell
-	previousNumber, previousBytes := s.lastNumber, s.lastBytes
-	s.lastCell, s.lastNumber, s.lastBytes = run.Cell, facts.First, run.Bytes
-	if oldest && !facts.Tombstones.NeedPurge(true) {
-		return
+// scanRuns takes the next runs of one cell, and returns the work that they were.
+func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int) {
+	if len(runs) == 0 {
+		return 0
+	}
+	beginsCell := s.lastBytes == 0 || s.lastCell != runs[0].Cell
+	if beginsCell && endsCell && settled(s.table, runs) {
+		oldest := oldestTombstoneMs(runs)
+		if oldest == runstore.Never {
+			return 0
+		}
+		t := d.table(s.table)
+		c := t.scannedCell(runs, true)
+		c.tombstoneMs = min(c.tombstoneMs, oldest)
+		if d.purgeDue(t, c) {
+			d.makeReady(t, c)
+		} else {
+			d.setTimer(t, c)
+		}
+		return cellWork
 	}
 	t := d.table(s.table)
-	c, known := t.findCell(run.Cell)
-	if !known {
-		c.tombstoneMs = runstore.Never // The scan will see them all.
-	}
+	c := t.scannedCell(runs, endsCell)
 	if s.cell != c {
 		// The scan derives its hints afresh, and they must not count twice.
 		s.cell = c
@@ -141,23 +165,49 @@ func (d *Dispatcher) scanRun(s *scan, run *catalog.Run) {
 		}
 	}
 	c.spaceUntried, c.quietUntried = true, true
-	c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
+	for i := range runs {
+		run, oldest := &runs[i], beginsCell && i == 0
+		if run.Tombstones.NeedPurge(oldest) {
+			c.tombstoneMs = min(c.tombstoneMs, run.TombstoneMs)
+		}
+		if !oldest {
+			d.hintAtPair(t, c, s, run)
+		}
+		s.lastCell, s.lastNumber, s.lastBytes = run.Cell, run.First, run.Bytes
+	}
 	if d.needsLook(t, c) {
 		d.makeReady(t, c)
 	} else {
 		d.setTimer(t, c)
 	}
-	if oldest {
-		return
+	return cellWork + runWork*len(runs)
+}
+
+// scannedCell returns the cell of some runs. The scan will see all its tombstones, so a new one starts with none.
+func (t *table) scannedCell(runs []seenRun, endsCell bool) *cell {
+	newest := &runs[len(runs)-1]
+	c := t.known[newest.Cell]
+	if c == nil {
+		facts := newest.Facts
+		if !endsCell {
+			facts, _ = t.Newest(newest.Cell)
+		}
+		c = t.addCell(newest.Cell)
+		c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	}
+	return c
+}
+
+// hintAtPair adds the hint for a run and the one that the scan saw before it.
+func (d *Dispatcher) hintAtPair(t *table, c *cell, s *scan, run *seenRun) {
 	// Only a block with two runs can have work, and the smallest that has these two is where to start.
 	fanIn := uint64(t.Spec().GetPolicy().GetFanIn())
-	h := hint{position: run.Position, number: facts.First, size: commonBlock(previousNumber, facts.First, fanIn)}
-	if h.size > fanIn && t.hasHintFor(c, previousNumber, fanIn) {
+	h := hint{position: run.Position, number: run.First, size: commonBlock(s.lastNumber, run.First, fanIn)}
+	if h.size > fanIn && t.hasHintFor(c, s.lastNumber, fanIn) {
 		return // That hint leads to this block too.
 	}
 	// A block counts towards holding writers back only if it is sure to merge, on any worker.
-	if h.size == fanIn && previousBytes <= 2*run.Bytes && !facts.Full {
+	if h.size == fanIn && s.lastBytes <= 2*run.Bytes && !run.Full {
 		h.bytes = run.Bytes * fanIn
 	}
 	d.hintOnce(t, c, h)
@@ -165,9 +215,8 @@ func (d *Dispatcher) scanRun(s *scan, run *catalog.Run) {
 
 // needsLook reports whether a cell may have a merge now that no hint leads to.
 func (d *Dispatcher) needsLook(t *table, c *cell) bool {
-	policy := t.Spec().GetPolicy()
-	return c.arrivedMs+int64(policy.GetQuietMs()) <= d.ageMs() || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) ||
-		(c.tombstoneMs != runstore.Never && purgeDueMs(policy, c.tombstoneMs) <= d.ageMs())
+	quiet := c.arrivedMs+int64(t.Spec().GetPolicy().GetQuietMs()) <= d.ageMs()
+	return quiet || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) || d.purgeDue(t, c)
 }
 
 // hasHintFor reports whether the cell's last hint is for the block of a size that holds a number.

@@ -174,7 +174,7 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 		took = max(took, failureCharge)
 	}
 	t.correct(took)
-	if t.cutJobs.Len() > 0 {
+	if d.dueCut(t) != nil {
 		t.enqueue() // That may have been the last cutter.
 	}
 	d.failures.note(d.now, j.Worker(), t.ID(), end)

@@ -65,55 +65,6 @@ func TestTablesShareSlotsByTimeAndByWeight(t *testing.T) {
 	}
 }
 
-func TestABrokenWorkerIsKeptFromATableThatOthersStillMerge(t *testing.T) {
-	r := newRig(t, nil, "t")
-	r.ingest("t", 0, ones(5000)...)
-	for failed := 0; failed < 40; r.pass(10 * time.Millisecond) {
-		if job := r.grant(r.plan("broken")); job != nil {
-			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
-			failed++
-			r.merge(r.grant(r.plan("sound")))
-		}
-	}
-	if r.now < 30*time.Second {
-		t.Fatalf("it failed 40 jobs in %v", r.now)
-	}
-}
-
-func TestFailingTablesDoNotDelayASoundOne(t *testing.T) {
-	names := []string{"sound"}
-	for i := range 300 {
-		names = append(names, fmt.Sprint("broken", i))
-	}
-	r := newRig(t, nil, names...)
-	for _, name := range names[1:] {
-		r.ingest(name, 0, ones(100)...)
-	}
-	for ; r.now < 10*time.Second; r.pass(100 * time.Millisecond) {
-		for job := r.start(); job != nil; job = r.start() {
-			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
-		}
-	}
-	r.ingest("sound", 0, ones(10)...)
-	if job := r.start(); tableOf(job) != "sound" {
-		t.Fatalf("the next job is %v", job)
-	}
-}
-
-func TestAWorkersOwnFaultCostsAJobNoAttempt(t *testing.T) {
-	r := newRig(t, nil, "t")
-	r.ingest("t", 0, ones(10)...)
-	for ; r.now < time.Minute; r.pass(time.Second) {
-		for job := r.start(); job != nil; job = r.start() {
-			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT, "")
-		}
-	}
-	r.pass(maxOutageBackoff)
-	if job := r.start(); len(inputs(job)) != 10 {
-		t.Fatalf("the job is now %v", job)
-	}
-}
-
 func TestAResultThatIsTooLargeGetsALargerTarget(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{TargetFileBytes: 1000}, "t")
 	r.ingest("t", 0, ones(20)...)

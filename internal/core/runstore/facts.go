@@ -26,12 +26,15 @@ type Facts struct {
 	Full bool
 	// Inherited is set if the run was imported, or stored by the first release, and has not been merged since.
 	Inherited bool
+	// MadeInParts is set if a merge in parts has changed the run's files, so that they may be small ones that it could join.
+	MadeInParts bool
 }
 
 const (
 	tombstonesMask = 3
 	fullFlag       = 4
 	inheritedFlag  = 8
+	inPartsFlag    = 16
 )
 
 // Facts unpacks the run's facts.
@@ -40,6 +43,7 @@ func (run *Run) Facts() (f Facts) {
 	r := Reader{s: packed}
 	flags := r.Uvarint()
 	f.Tombstones, f.Full, f.Inherited = Tombstones(flags&tombstonesMask), flags&fullFlag != 0, flags&inheritedFlag != 0
+	f.MadeInParts = flags&inPartsFlag != 0
 	f.Rows = r.Uvarint()
 	f.Files = r.Uvarint()
 	f.First = r.Uvarint()
@@ -60,6 +64,9 @@ func appendFacts(b []byte, f *Facts) []byte {
 	}
 	if f.Inherited {
 		flags |= inheritedFlag
+	}
+	if f.MadeInParts {
+		flags |= inPartsFlag
 	}
 	// Eight varints always fit a length of one byte.
 	b = append(b, 0, 0, flags)

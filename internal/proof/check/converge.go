@@ -46,8 +46,7 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) 
 	if limit := 1 + math.Log2(float64(bytes)/float64(smallest)); float64(len(runs)) > limit {
 		c.violate(14, "too many runs", at, "cell %v of %v has settled with %d runs, for %d bytes of which the smallest has %d", *in.key, t, len(runs), bytes, smallest)
 	}
-	// No part of a merge is larger than a full run, whatever the target.
-	target := min(cmp.Or(policy.GetTargetFileBytes(), defaultTargetFileBytes), cmp.Or(policy.GetFullRunBytes(), defaultFullRunBytes))
+	target := cmp.Or(policy.GetTargetFileBytes(), defaultTargetFileBytes)
 	// A writer's own small files are its choice, so only those that merges made count.
 	if limit := uint64(len(runs)) + 2*bytes/target; mergedFiles > limit {
 		c.violate(14, "too many files", at, "cell %v of %v has settled with %d merged files in %d runs, for %d bytes", *in.key, t, mergedFiles, len(runs), bytes)

@@ -182,9 +182,6 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) {
 		return
 	}
-	if c.mayBackOff(l.table, due, bound) {
-		return
-	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
 	started, idle := never, stamp{received: due}
 	if next != nil {
@@ -222,19 +219,6 @@ func (c *Checker) wasThrottled(from, to time.Duration) bool {
 type failure struct {
 	stamp
 	table *table
-}
-
-// mayBackOff reports whether a table's own failures may have kept workers from it during a wait. A worker is kept from
-// no table until it has failed many times.
-func (c *Checker) mayBackOff(t *table, from, to time.Duration) bool {
-	const tolerated, longestBackoff = 20, 5 * time.Second
-	first := sort.Search(len(c.failures), func(i int) bool { return c.failures[i].sent >= from-longestBackoff })
-	for i := max(first, tolerated-1); i < len(c.failures) && c.failures[i].sent <= to; i++ {
-		if c.failures[i].table == t {
-			return true
-		}
-	}
-	return false
 }
 
 // failureBeside returns a failure in another table, during a wait or in the second before it, or nil.

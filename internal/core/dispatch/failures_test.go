@@ -1,0 +1,111 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const failed, storeDown = tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+
+// The broken worker asks first for each job, as a slot that fails at once does.
+func TestABrokenWorkerIsKeptFromATableThatOthersStillMerge(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for failures := 0; failures < 40; r.pass(10 * time.Millisecond) {
+		r.ingest("t", r.now.Milliseconds(), ones(10)...)
+		if job := r.grant(r.plan("broken")); job != nil {
+			r.fail(job, failed, "")
+			failures++
+		}
+		r.merge(r.grant(r.plan("sound")))
+	}
+	if r.now < 30*time.Second {
+		t.Fatalf("it failed 40 jobs in %v", r.now)
+	}
+}
+
+// With no sound worker free, promise 9 gives the broken one each job's first attempt. It must get few others.
+func TestABrokenWorkerCostsABacklogOneAttemptForEachJob(t *testing.T) {
+	for _, cause := range []tampv1.ReleaseCause{failed, storeDown} {
+		r := newRig(t, nil, "t")
+		r.ingest("t", 0, ones(5000)...)
+		retries := 0
+		for ; r.now < 30*time.Second; r.pass(10 * time.Millisecond) {
+			for job := r.grant(r.plan("broken")); job != nil; job = r.grant(r.plan("broken")) {
+				if job.GetLease().GetJob().GetAttempt() > 1 {
+					retries++
+				}
+				r.fail(job, cause, "")
+			}
+		}
+		jobs, _, quarantined := r.catalog.Table("t").JobCounts()
+		if retries >= 40 || jobs != 500 || quarantined > 0 {
+			t.Errorf("%v: it had %d retries, and left %d jobs with %d quarantined", cause, retries, jobs, quarantined)
+		}
+		if merged := r.drain(); merged < 499 {
+			t.Errorf("%v: a sound worker then had only %d jobs", cause, merged)
+		}
+	}
+}
+
+func TestASoundJobOfAFailingTableStartsOnTime(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(1000)...)
+	// failAll fails each job of window 0, and reports whether one of another window started.
+	failAll := func() (soundStarted bool) {
+		for job := r.start(); job != nil; job = r.start() {
+			if inputs(job)[0].GetWindow() != 0 {
+				return true
+			}
+			r.fail(job, failed, "")
+		}
+		return false
+	}
+	for window := range int64(10) {
+		for end := r.now + 1300*time.Millisecond; r.now < end; r.pass(50 * time.Millisecond) {
+			failAll()
+		}
+		r.ingest("t", 1+window, ones(10)...)
+		for due := r.now + 250*time.Millisecond; !failAll(); r.pass(50 * time.Millisecond) {
+			if r.now > due {
+				t.Fatalf("at %v, the sound job of window %d has not started", r.now, 1+window)
+			}
+		}
+	}
+}
+
+func TestFailingTablesDoNotDelayASoundOne(t *testing.T) {
+	names := []string{"sound"}
+	for i := range 300 {
+		names = append(names, fmt.Sprint("broken", i))
+	}
+	r := newRig(t, nil, names...)
+	for _, name := range names[1:] {
+		r.ingest(name, 0, ones(100)...)
+	}
+	for ; r.now < 10*time.Second; r.pass(100 * time.Millisecond) {
+		for job := r.start(); job != nil; job = r.start() {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
+		}
+	}
+	r.ingest("sound", 0, ones(10)...)
+	if job := r.start(); tableOf(job) != "sound" {
+		t.Fatalf("the next job is %v", job)
+	}
+}
+
+func TestAWorkersOwnFaultCostsAJobNoAttempt(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	for ; r.now < time.Minute; r.pass(time.Second) {
+		for job := r.start(); job != nil; job = r.start() {
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT, "")
+		}
+	}
+	r.pass(maxOutageBackoff)
+	if job := r.start(); len(inputs(job)) != 10 {
+		t.Fatalf("the job is now %v", job)
+	}
+}
