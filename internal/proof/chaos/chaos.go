@@ -121,7 +121,7 @@ func (r *run) drive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.plan.Addresses = r.cluster.doors
+	r.plan.Addresses, r.plan.Logins.Root, r.history.login = r.cluster.doors, r.cluster.root, r.cluster.root
 	if r.operator, err = r.history.connect(r.plan.Addresses); err != nil {
 		return err
 	}
@@ -129,7 +129,9 @@ func (r *run) drive(ctx context.Context) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
-	defer r.store.Close()
+	if r.store != nil {
+		defer r.store.Close()
+	}
 	r.plan.Began = time.Duration(r.history.now()) + startDelay
 	r.plan.Ended = r.plan.Began + r.duration
 	r.facts.Began, r.facts.Ended = r.plan.Began, r.plan.Ended
@@ -163,7 +165,9 @@ func (r *run) prepare(ctx context.Context) error {
 	switch {
 	case genesis == nil:
 		return errors.New("the nodes are in no cluster; run tamp init first")
-	case settings.GetStore().GetEndpoint() == "":
+	case r.crowd && settings.GetStore().GetEndpoint() != "":
+		return errors.New("--crowd stores no files, so it needs a cluster without a store")
+	case !r.crowd && settings.GetStore().GetEndpoint() == "":
 		return errors.New("the cluster has no store, and chaos needs real files; give it one")
 	case millis(settings.GetDeleteDelayMs()) > maxDeleteDelay:
 		return fmt.Errorf("the delete delay is %v, so the collector would hardly run; set it to %v or less, such as 5s", millis(settings.GetDeleteDelayMs()), maxDeleteDelay)
@@ -171,21 +175,16 @@ func (r *run) prepare(ctx context.Context) error {
 	r.history.add(&check.Event{SentNs: r.history.now(), What: &check.Event_Settings{Settings: settings}})
 	r.facts.Nodes, r.facts.Shards, r.facts.Replicas = len(genesis.GetMembers()), genesis.GetShards(), genesis.GetReplicas()
 	r.plan.Lease, r.plan.DeleteDelay = millis(settings.GetLeaseMs()), millis(settings.GetDeleteDelayMs())
-	r.plan.Store, r.root = settings.GetStore(), settings.GetRoot()
-	if !r.external() {
-		r.plan.Store = r.cluster.Settings.GetStore() // Only the collector goes through the tap.
-	}
-	keys := r.cluster.Credentials
-	if r.store, err = s3store.Open(r.plan.Store, s3store.WithKeys(keys.AccessKey, keys.SecretKey)); err != nil {
+	r.plan.Store, r.plan.Shards, r.root = settings.GetStore(), genesis.GetShards(), settings.GetRoot()
+	if err := errors.Join(r.makeLogins(ctx), r.prepareFiles(ctx)); err != nil {
 		return err
 	}
 	r.tableIDs, r.decoys, r.imported = map[uint64]bool{}, map[string]bool{}, map[string]bool{}
-	r.planSideTables()
 	var group errgroup.Group
 	group.SetLimit(32)
 	for table := range r.plan.Tables {
 		group.Go(func() error {
-			if _, err := r.create(ctx, r.plan.spec(table)); err != nil {
+			if _, err := r.create(ctx, r.plan.spec(table)); err != nil || r.crowd {
 				return err
 			}
 			return r.plantDecoys(ctx, r.plan.tableName(table))
@@ -199,6 +198,25 @@ func (r *run) prepare(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// prepareFiles readies all that needs a store, unless the load is a crowd.
+func (r *run) prepareFiles(ctx context.Context) (err error) {
+	if r.crowd {
+		return nil
+	}
+	if !r.external() {
+		r.plan.Store = r.cluster.Settings.GetStore() // Only the collector goes through the tap.
+	}
+	keys := r.cluster.Credentials
+	if r.store, err = s3store.Open(r.plan.Store, s3store.WithKeys(keys.AccessKey, keys.SecretKey)); err != nil {
+		return err
+	}
+	r.planSideTables()
+	if r.python != "" {
+		return r.preparePython(ctx)
+	}
+	return nil
 }
 
 func (r *run) tableNames() (names []string) {
@@ -222,8 +240,17 @@ func (r *run) load(ctx context.Context) error {
 	for _, t := range r.sideTables {
 		tracks = append(tracks, t.work)
 	}
-	if !r.external() {
+	if !r.external() && !r.crowd {
 		tracks = append(tracks, r.makeBackup)
+	}
+	if r.plan.Logins.secured() {
+		tracks = append(tracks, r.drillCredentials)
+	}
+	if r.python != "" {
+		tracks = append(tracks, r.drillPython)
+	}
+	if r.noisy {
+		tracks = append(tracks, r.beNoisy)
 	}
 	for _, track := range tracks {
 		group.Go(func() error { return track(faulting, loading) })

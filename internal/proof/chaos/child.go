@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	program "github.com/quarrystone/tamp/format/exec"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -111,23 +112,26 @@ func endedBy(err error, signal syscall.Signal) bool {
 }
 
 func (c *child) run(ctx context.Context) (err error) {
+	if c.Role == roleNeighbour {
+		return (&neighbour{child: c}).run(ctx)
+	}
 	if c.history, err = newRecorder(&c.Plan, c.name()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.history.close()) }()
-	store, err := s3store.Open(c.Plan.Store)
-	if err != nil {
-		return err
+	if !c.Plan.Crowd {
+		store, err := s3store.Open(c.Plan.Store)
+		if err != nil {
+			return err
+		}
+		c.store = directStore{store}
 	}
-	c.store = directStore{store}
-	if c.client, err = c.history.connect(rotated(c.Plan.Addresses, c.Index)); err != nil {
+	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index)); err != nil {
 		return err
 	}
 	defer c.client.Close()
 	if c.Role == roleWorker {
-		c.store = recordedStore{store, c.history} // A writer records its own puts, with their rows.
-		mergers := map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
-		return worker.Run(ctx, c.client, worker.Config{Mergers: mergers, Store: c.store, Slots: c.Plan.slots(), Name: c.name()})
+		return c.work(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for producer := c.Index; producer < c.Plan.Producers; producer += writerProcesses {
@@ -139,6 +143,20 @@ func (c *child) run(ctx context.Context) (err error) {
 		})
 	}
 	return group.Wait()
+}
+
+func (c *child) work(ctx context.Context) (err error) {
+	config := worker.Config{Mergers: map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.mergeDeclared)}, Slots: c.Plan.slots(), Name: c.name()}
+	if !c.Plan.Crowd {
+		config.Store = recordedStore{c.store, c.history} // A writer records its own puts, with their rows.
+		config.Mergers = map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
+	}
+	if c.Plan.LinesMerger != "" {
+		if config.Mergers[c.Plan.linesName()], err = program.New([]string{c.Plan.LinesMerger}, 0); err != nil {
+			return err
+		}
+	}
+	return worker.Run(ctx, c.client, config)
 }
 
 func rotated(addresses []string, by int) []string {
@@ -204,6 +222,9 @@ func (c *child) ingest(ctx context.Context, table, name string, producer int, st
 		return err
 	}
 	defer ingest.Close()
+	if c.Plan.Crowd {
+		return c.ingestDeclared(ctx, ingest, producer, step)
+	}
 	w, err := newRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, c.store, ingest))
 	if err != nil {
 		return err

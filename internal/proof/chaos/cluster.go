@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/lab/links"
+	"github.com/quarrystone/tamp/internal/server/access"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -33,6 +34,8 @@ type cluster struct {
 	// addresses reach the nodes past every cut, and doors are what clients dial.
 	addresses, doors []string
 	inspector        *client.Client
+	// root is zero if the cluster is open.
+	root local.Login
 	// network has one more end than there are nodes: the clients'.
 	network *links.Network
 	tap     *tap
@@ -45,21 +48,21 @@ type cluster struct {
 
 // openCluster returns a cluster to close even if it fails.
 func openCluster(ctx context.Context, cfg config, history *recorder) (c *cluster, err error) {
-	c = &cluster{snapshots: map[[2]uint64]uint64{}}
+	c = &cluster{root: cfg.login, snapshots: map[[2]uint64]uint64{}}
 	if cfg.external() {
 		err = c.attach(cfg)
 	} else {
 		err = c.start(ctx, cfg, history)
 	}
 	if err == nil {
-		c.inspector, err = client.New(client.Config{Addresses: c.addresses})
+		c.inspector, err = c.root.Dial(client.Config{Addresses: c.addresses})
 	}
 	return c, err
 }
 
 func (c *cluster) attach(cfg config) (err error) {
 	keys := local.Credentials{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
-	if keys.AccessKey == "" || keys.SecretKey == "" {
+	if !cfg.crowd && (keys.AccessKey == "" || keys.SecretKey == "") {
 		return errors.New("there are no keys for the cluster's store; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	c.addresses = strings.Split(cfg.addresses, ",")
@@ -76,7 +79,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	}
 	var linkErr error
 	c.Cluster, err = local.Start(ctx, local.Config{
-		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas),
+		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas), TLS: cfg.tls, MetadataOnly: cfg.crowd,
 		Settings: &tampv1.Settings{LeaseMs: uint64(cfg.lease.Milliseconds()), DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds())},
 		// No fault here drops the kernel's cache, so the store's syncs would only take time.
 		StoreArgs: []string{"--no-sync"},
@@ -100,6 +103,12 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	c.addresses = c.Addresses()
 	for node := range c.Nodes {
 		c.doors = append(c.doors, c.network.Address(c.clients(), node))
+	}
+	if cfg.tls {
+		c.root = local.Login{Credential: access.Folder(filepath.Dir(c.Admin.CA)).Root(), CA: c.Admin.CA}
+	}
+	if cfg.crowd {
+		return nil
 	}
 	if c.tap, err = openTap(c.Store.Address, history); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/lab/labflag"
 )
 
@@ -25,6 +26,11 @@ type config struct {
 	dir        string
 	json       bool
 	safetyOnly bool
+	// These add loads, or narrow the faults.
+	minority, crowd, noisy, tls bool
+	python, linesMerger         string
+	// login is the root one of a secured cluster.
+	login local.Login
 	// kinds are the faults to inject.
 	kinds []string
 
@@ -37,7 +43,7 @@ type config struct {
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "tls"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -52,14 +58,22 @@ func (c *config) bind(f *flag.FlagSet) {
 		c.kinds = strings.Split(list, ",")
 		return nil
 	})
+	f.BoolVar(&c.minority, "minority", false, "hit only a minority of the nodes at once, so that the time bounds hold throughout")
+	f.BoolVar(&c.crowd, "crowd", false, "declare files without storing them, one for each ingest, for rates that no local store takes")
+	f.BoolVar(&c.noisy, "noisy", false, "add a client that leaks leases, never reads its answers and drops huge tables")
+	f.StringVar(&c.python, "python", "", "`interpreter` with the package tamp: add a table that the Python client writes and reads")
+	f.StringVar(&c.linesMerger, "lines-merger", "", "`program` such as examples/exec/merge_lines.py: add a table that it merges, as with --exec")
 
 	f.IntVar(&c.nodes, "nodes", 3, "coordinators to start")
 	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
+	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
 	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")
 
 	f.StringVar(&c.addresses, "cluster", "", "`addresses` of all the nodes of a running cluster, separated by commas: load and check it, and inject nothing")
+	f.StringVar(&c.login.Credential, "credential", "", "`file` of the root credential, if --cluster names a secured cluster")
+	f.StringVar(&c.login.CA, "ca", "", "`file` of the certificates to trust, with --credential (default: the system's)")
 	f.StringVar(&c.periods, "faults", "", "`file` of the faults that came from outside, read when the run has ended")
 	f.StringVar(&c.judge, "judge", "", "run nothing, and judge the history in this `folder` again")
 }
@@ -77,7 +91,7 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 		c.seed = uint64(rand.Uint32())
 	}
 	if !given["only"] && !c.external() {
-		c.kinds = allKinds()
+		c.kinds = slices.DeleteFunc(allKinds(), func(kind string) bool { return c.crowd && slices.Contains(kindsOf(storeFaults), kind) })
 	}
 	if !given["nodes"] {
 		c.nodes = max(c.nodes, c.replicas)
@@ -90,6 +104,9 @@ func (c config) check() error {
 		if !slices.Contains(allKinds(), kind) {
 			return fmt.Errorf("there is no fault %q; the kinds are %s", kind, strings.Join(allKinds(), ", "))
 		}
+		if c.crowd && slices.Contains(kindsOf(storeFaults), kind) {
+			return fmt.Errorf("%s needs a store, and --crowd has none", kind)
+		}
 		if c.external() && !slices.Contains(kindsOf(clientFaults), kind) {
 			return fmt.Errorf("%s needs a cluster of the lab's own; with --cluster, --only takes %s", kind, strings.Join(kindsOf(clientFaults), ", "))
 		}
@@ -101,6 +118,12 @@ func (c config) check() error {
 		return errors.New("only a replicated cluster survives faults: give 3 nodes or more, and 3 or 5 replicas")
 	case c.lease < time.Second || c.deleteDelay < time.Millisecond || c.deleteDelay > maxDeleteDelay:
 		return fmt.Errorf("--lease must be 1s or more, and --delete-delay from 1ms to %v", maxDeleteDelay)
+	case c.login != local.Login{} && (!c.external() || c.login.Credential == ""):
+		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
+	case c.noisy && (c.tls || c.login.Credential != ""):
+		return errors.New("--noisy needs an open cluster")
+	case c.crowd && c.python+c.linesMerger != "":
+		return errors.New("--python and --lines-merger need real files, and --crowd has none")
 	case c.periods != "" && !c.external() && c.judge == "":
 		return errors.New("--faults lists faults from outside, so it needs --cluster or --judge")
 	}

@@ -71,7 +71,7 @@ func (r *run) tracks() (tracks []func(ctx, loading context.Context) error) {
 		{clientFaults, 4 * time.Second, r.breakClient},
 		{storeFaults, 12 * time.Second, r.breakStore},
 	} {
-		chosen := slices.DeleteFunc(slices.Clone(track.faults), func(f fault) bool { return !slices.Contains(r.kinds, f.kind) })
+		chosen := slices.DeleteFunc(slices.Clone(track.faults), func(f fault) bool { return !slices.Contains(r.kinds, f.kind) || r.minority && f.everyNode })
 		if len(chosen) == 0 {
 			continue
 		}
@@ -121,7 +121,7 @@ func (r *run) breakNodes(ctx context.Context, d *deck) error {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	size := 1 + d.random.IntN(minority)
-	if d.random.IntN(4) == 0 {
+	if d.random.IntN(4) == 0 && !r.minority {
 		size = minority + 1
 	}
 	var blows []blow

@@ -65,7 +65,7 @@ func (all holdups) explain(v *check.Violation) {
 // watch notes holdups until stop is called.
 func (r *run) watch(ctx context.Context) (stop func(), err error) {
 	// With the inspector's connections, probes of a dead node could put off the news of its recovery.
-	asker, err := client.New(client.Config{Addresses: r.cluster.addresses})
+	asker, err := r.cluster.root.Dial(client.Config{Addresses: r.cluster.addresses})
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +150,7 @@ func (r *run) askNode(ctx context.Context, asker *client.Client, node int) {
 	}
 	status, _ := admin.Status(ctx, asker, r.cluster.addresses[node])
 	r.held(who, "status", time.Since(began))
+	r.noteUsage(status)
 	for _, shard := range status.GetShards() {
 		r.held(who, "write", millis(shard.GetDiskWaitMs()))
 		r.held(who, "loop", millis(shard.GetAgeMs()))

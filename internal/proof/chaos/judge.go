@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,9 @@ type facts struct {
 	RestoredTables                   int
 	Findings                         []check.Violation
 	Holdups                          holdups
+	Usage                            usage
+	Credentials                      credentialDrill
+	Python                           pythonDrill
 }
 
 func (f *facts) save(dir string) error {
@@ -63,6 +67,7 @@ type report struct {
 	RestoredTables  int     `json:"restored_tables"`
 	DrainedAfterS   float64 `json:"drained_after_s"`
 	CollectedAfterS float64 `json:"collected_after_s"`
+	Usage           usage   `json:"usage"`
 
 	SlowestStart delay             `json:"slowest_start"`
 	TimeBounds   bool              `json:"time_bounds"`
@@ -86,7 +91,7 @@ func judge(c config) (*report, error) {
 	}
 	r := &report{
 		Seed: f.Seed, Nodes: f.Nodes, Shards: f.Shards, Replicas: f.Replicas, Rate: f.Rate, FanIn: f.FanIn,
-		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, RestoredTables: f.RestoredTables, FaultsByKind: map[string]int{},
+		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, RestoredTables: f.RestoredTables, Usage: f.Usage, FaultsByKind: map[string]int{},
 		DrainedAfterS: seconds(max(f.Drained-f.Ended, 0)), CollectedAfterS: seconds(max(f.Collected-f.Ended, 0)),
 		TimeBounds: !c.safetyOnly && (!f.External || c.periods != ""),
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),
@@ -119,7 +124,10 @@ func judge(c config) (*report, error) {
 	verdict := checker.Finish()
 	r.Acknowledged, r.Checked, r.figures = verdict.Acknowledged, verdict.Verified, seen.figures(f)
 	r.Details = verdict.Violations
-	r.Details = append(r.Details, f.Findings...)
+	r.Details = slices.Concat(r.Details, f.Findings, seen.lateRevocations(f.Credentials, r.TimeBounds))
+	r.Checked["revocations"], r.Checked["denials"] = f.Credentials.Revocations, f.Credentials.Denials
+	r.Checked["Python appends"], r.Checked["Python snapshots"] = f.Python.Appended, f.Python.Snapshots
+	maps.DeleteFunc(r.Checked, func(_ string, count int) bool { return count == 0 })
 	if r.TimeBounds {
 		r.Details = append(r.Details, seen.healthyLeasesLost()...)
 	}
@@ -180,6 +188,7 @@ func (r *report) print(out io.Writer, asJSON bool) error {
 	}
 	fmt.Fprintf(&text, "commit        p50 %g ms, p99 %g ms, longest stall %g ms\n", r.CommitMs.P50, r.CommitMs.P99, r.LongestStallMs)
 	if r.TimeBounds {
+		fmt.Fprintf(&text, "              p99 %g ms and at most %g ms, while a majority was up\n", r.CommitWithMajorityMs.P99, r.CommitWithMajorityMs.Max)
 		fmt.Fprintf(&text, "slowest start %g ms\n", r.SlowestStart.Ms)
 	}
 	fmt.Fprintf(&text, "time bounds   %t\ntimeline      %s\nviolations    %d\n", r.TimeBounds, r.Timeline, r.Violations)

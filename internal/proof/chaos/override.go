@@ -41,6 +41,9 @@ func (v victim) override() (func() error, error) {
 		if _, err := v.cluster.awaitWhole(v.ctx); err != nil {
 			return err
 		}
+		if err := await(v.ctx, patience, 100*time.Millisecond, 0, "credentials not resumed", v.resumeCredentials); err != nil {
+			return err
+		}
 		return await(v.ctx, patience, 100*time.Millisecond, 11, "deleting not resumed", v.resumeDeleting)
 	}, err
 }

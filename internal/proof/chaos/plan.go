@@ -47,15 +47,26 @@ type plan struct {
 	Addresses          []string
 	Store              *tampv1.Store
 	Lease, DeleteDelay time.Duration
+	Shards             uint32
+	Logins             logins
 
+	Rate                     float64
 	Tables, Producers, FanIn int
+	// A crowd has no files. LinesMerger is the program for the table of lines, if there is one.
+	Crowd       bool
+	LinesMerger string
 }
 
 func newPlan(c config) plan {
-	return plan{
+	p := plan{
 		Name: "chaos-" + strings.ToLower(crand.Text()[:8]), Dir: c.dir, Seed: c.seed, Epoch: monotonic(),
 		Tables: c.tables, Producers: int(math.Ceil(c.rate * stepEvery.Seconds())), FanIn: c.fanIn,
+		Rate: c.rate, Crowd: c.crowd, LinesMerger: c.linesMerger,
 	}
+	if p.Crowd {
+		p.Producers *= p.FanIn - 1
+	}
+	return p
 }
 
 // Streams of random numbers.
@@ -65,6 +76,7 @@ const (
 	streamReaders
 	streamFaults
 	streamSideTables
+	streamPython
 )
 
 // random returns the numbers for one choice, which depend only on the seed.
@@ -91,6 +103,9 @@ func (p *plan) tableName(table int) string { return p.Name + "-" + strconv.Itoa(
 func (p *plan) spec(table int) *tampv1.TableSpec {
 	// Files this small make runs of several.
 	policy := &tampv1.Policy{FanIn: uint32(p.FanIn), TargetFileBytes: 2 << 10, QuietMs: quietMs}
+	if p.Crowd {
+		policy.TargetFileBytes = 0
+	}
 	spec := &tampv1.TableSpec{Name: p.tableName(table), Format: p.Name, Policy: policy}
 	if appendOnly(table) {
 		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
@@ -111,7 +126,11 @@ func producerName(producer int) string { return "producer" + strconv.Itoa(produc
 
 // due is when a producer's step, counted from 1, should be ingested.
 func (p *plan) due(producer int, step uint64) time.Duration {
-	return p.Began + stepEvery*time.Duration(step-1) + stepEvery*time.Duration(producer)/time.Duration(p.Producers)
+	began := p.Began + stepEvery*time.Duration(step-1)
+	if p.Crowd {
+		return began
+	}
+	return began + stepEvery*time.Duration(producer)/time.Duration(p.Producers)
 }
 
 // cellAt picks a cell that is written around a step.
@@ -150,7 +169,7 @@ func (p *plan) jobTime(lease uint64) time.Duration {
 
 // slots gives each worker process a share of 600 for 500 jobs/s, long jobs included, times catchUp.
 func (p *plan) slots() int {
-	busy := float64(p.Producers) / stepEvery.Seconds() * (1.1 + longJobs*2*p.Lease.Seconds()) * catchUp
+	busy := p.Rate * (1.1 + longJobs*2*p.Lease.Seconds()) * catchUp
 	return max(int(math.Round(busy/workerProcesses)), 2)
 }
 

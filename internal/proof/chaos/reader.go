@@ -49,7 +49,7 @@ func (r *run) read(ctx context.Context) error {
 			{addresses, 50 * time.Millisecond, reader.follow},
 		} {
 			group.Go(func() error {
-				c, err := r.history.connect(kind.addresses)
+				c, err := r.history.connectAs(r.plan.Logins.Reader, kind.addresses)
 				if err != nil {
 					return err
 				}
@@ -131,9 +131,9 @@ func (r reader) scanPinned(ctx context.Context) {
 
 // follow brings a follower up to date, and has what it holds judged as a listing.
 func (r reader) follow(ctx context.Context) {
-	request := &tampv1.ListFilesRequest{Table: r.sideTables[r.random.IntN(len(r.sideTables))].spec.GetName()}
-	if r.random.IntN(2) == 0 {
-		request = &tampv1.ListFilesRequest{Table: r.plan.tableName(r.random.IntN(min(r.plan.Tables, 4))), Partition: new("p0")}
+	request := &tampv1.ListFilesRequest{Table: r.plan.tableName(r.random.IntN(min(r.plan.Tables, 4))), Partition: new("p0")}
+	if !r.crowd && r.random.IntN(2) == 0 {
+		request = &tampv1.ListFilesRequest{Table: r.sideTables[r.random.IntN(len(r.sideTables))].spec.GetName()}
 	}
 	if r.followers[request.GetTable()] == nil {
 		r.followers[request.GetTable()] = r.client.Follow(request)
@@ -147,6 +147,9 @@ func (r reader) follow(ctx context.Context) {
 
 // scanSideTable leaves out the table that is known to be unreadable, and the one that is too large to read often.
 func (r reader) scanSideTable(ctx context.Context) {
+	if r.crowd {
+		return
+	}
 	if t := r.sideTables[r.random.IntN(len(r.sideTables))]; t.kind != damagedTable && t.kind != largeTable {
 		_, _ = r.scan(ctx, &tampv1.ListFilesRequest{Table: t.spec.GetName()}, 0)
 	}
@@ -180,7 +183,7 @@ func (r reader) listThen(ctx context.Context, request *tampv1.ListFilesRequest, 
 	}
 	event.ReceivedNs = r.history.now()
 	read := &check.Read{Request: &check.Read_List{List: request}, Table: listing.GetTable(), Runs: listing.GetRuns()}
-	if err == nil && scan != nil {
+	if err == nil && scan != nil && !r.crowd {
 		err = scan(listing)
 		read.Scanned = err == nil
 	}
@@ -212,6 +215,9 @@ func (r reader) readFile(ctx context.Context, spec *tampv1.TableSpec, file *tamp
 func decode(spec *tampv1.TableSpec, data []byte) (rows []*check.Row, err error) {
 	if isOf(spec.GetName(), parquetTable) {
 		return decodeParquet(data)
+	}
+	if isOf(spec.GetName(), linesTable) {
+		return decodeLines(data)
 	}
 	codec, err := sstable.Format.Codec(asFormat(sstable.Format, spec))
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -38,6 +39,8 @@ type recorder struct {
 	epoch  time.Duration
 	file   *os.File
 	out    *check.Writer
+	// login is that of its clients, unless they name another.
+	login local.Login
 }
 
 func newRecorder(p *plan, name string) (*recorder, error) {
@@ -66,7 +69,11 @@ func (h *recorder) close() error { return errors.Join(h.out.Flush(), h.file.Clos
 
 // connect returns a client whose session is recorded. It tries the addresses in order.
 func (h *recorder) connect(addresses []string) (*client.Client, error) {
-	return client.New(client.Config{Addresses: addresses, InOrder: true, Observe: h.observe})
+	return h.connectAs(h.login, addresses)
+}
+
+func (h *recorder) connectAs(login local.Login, addresses []string) (*client.Client, error) {
+	return login.Dial(client.Config{Addresses: addresses, InOrder: true, Observe: h.observe})
 }
 
 func (h *recorder) observe(e client.Event) {

@@ -41,6 +41,10 @@ func (r *run) drillRestore(ctx context.Context) error {
 	}
 	// This is the store through the tap, so anything that the second cluster deletes is judged too.
 	settings := &tampv1.Settings{Store: status.GetSettings().GetStore(), Root: status.GetSettings().GetRoot()}
+	if r.noisy {
+		// The neighbour's files were never stored, so a restore would refuse the backup.
+		return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
+	}
 	restored, err := local.Start(ctx, local.Config{
 		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
 		Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,

@@ -78,7 +78,7 @@ func (r *run) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := stopAll(r.workers); err != nil {
+	if err := stopAll(r.workers); err != nil || r.crowd {
 		return err
 	}
 	if !r.external() {

@@ -26,6 +26,8 @@ const (
 	curatedTable  = "curated"
 	droppedTable  = "dropped"
 	parquetTable  = "parquet"
+	// A program merges it.
+	linesTable = "lines"
 	// Its files are too large for one request to the store.
 	largeTable = "large"
 	// Its cells are many times the size of a job, so they merge in parts.
@@ -86,6 +88,9 @@ func (r *run) planSideTables() {
 	parts.FullRunBytes, parts.PurgeMs = 24<<10, purgeMs
 	damaged := add(damagedTable, 2*often, (*sideTable).writeDamaged)
 	damaged.originals, damaged.finish = map[string][]byte{}, (*sideTable).mendDamage
+	if r.linesMerger != "" {
+		add(linesTable, often, (*sideTable).writeLines).spec.Format = r.plan.linesName()
+	}
 	for i := range failingTables {
 		add(fmt.Sprint(failingTable, i), 5*often, (*sideTable).writeSmall)
 	}

@@ -139,14 +139,16 @@ func (s *survey) healthyLeasesLost() (violations []check.Violation) {
 type figures struct {
 	Offered int `json:"offered"`
 	// CaughtUpAfterS runs from the end of the load until as many jobs were acknowledged as were offered. It is nil if fewer ever were.
-	CaughtUpAfterS *float64       `json:"caught_up_after_s"`
-	Jobs           int            `json:"jobs"`
-	JobsPerS       float64        `json:"jobs_per_s"`
-	CommitMs       latency        `json:"commit_ms"`
-	ListMs         latency        `json:"list_ms"`
-	LongestStallMs float64        `json:"longest_stall_ms"`
-	Stalls         []stall        `json:"stalls"`
-	Verdicts       map[string]int `json:"verdicts"`
+	CaughtUpAfterS *float64 `json:"caught_up_after_s"`
+	Jobs           int      `json:"jobs"`
+	JobsPerS       float64  `json:"jobs_per_s"`
+	CommitMs       latency  `json:"commit_ms"`
+	// CommitWithMajorityMs leaves out the results that met an outage, or slow disks on every node.
+	CommitWithMajorityMs latency        `json:"commit_with_majority_ms"`
+	ListMs               latency        `json:"list_ms"`
+	LongestStallMs       float64        `json:"longest_stall_ms"`
+	Stalls               []stall        `json:"stalls"`
+	Verdicts             map[string]int `json:"verdicts"`
 	// HealthyLeasesLost includes those lost in outages, which are no violation.
 	HealthyLeasesLost int `json:"healthy_leases_lost"`
 }
@@ -214,6 +216,9 @@ func (s *survey) figures(f facts) figures {
 		all, byShard[a.shard] = append(all, a.commit), append(byShard[a.shard], a.commit)
 	}
 	out.CommitMs = latencyOf(all)
+	out.CommitWithMajorityMs = latencyOf(slices.DeleteFunc(all, func(commit span) bool {
+		return s.during(commit, func(p period) bool { return p.effect == outage || p.effect == check.Effect_EFFECT_OVERLOAD })
+	}))
 	for shard, commits := range byShard {
 		for gap := range gaps(commits) {
 			out.LongestStallMs = max(out.LongestStallMs, inMillis(gap.length()))

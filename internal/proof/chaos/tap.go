@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"encoding/xml"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -26,6 +27,8 @@ type tap struct {
 	history  *recorder
 	// While lying is set, requests are carried out and then reported as failed.
 	lying atomic.Bool
+	// unrecordedTable is the id of a table that stays out of the history, or 0.
+	unrecordedTable atomic.Uint64
 }
 
 func openTap(store string, history *recorder) (*tap, error) {
@@ -73,7 +76,7 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	sent := t.history.now()
 	for _, path := range request.Paths {
-		if !check.IsOwnRecord(defaultRoot, path) {
+		if !check.IsOwnRecord(defaultRoot, path) && !strings.Contains(path, fmt.Sprintf("/%d/", t.unrecordedTable.Load())) {
 			t.history.object(sent, check.Access_ACCESS_DELETE, path, nil)
 		}
 	}

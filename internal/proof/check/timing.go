@@ -2,6 +2,8 @@ package check
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -13,6 +15,7 @@ const (
 	startBound        = time.Second
 	failoverAllowance = 2 * time.Second
 	commitP99Bound    = 3 * time.Second
+	commitWindow      = 10 * time.Second
 	// Shard time counts whole milliseconds, so each end of a wait may be off by one.
 	rounding = 2 * time.Millisecond
 	// A result that is sent this long before its lease ends is taken to have reached Tamp in time.
@@ -265,8 +268,23 @@ func (c *Checker) checkP99(tables string, waits []stamp) {
 		return
 	}
 	c.report.Verified["timed commits"] += len(waits)
+	c.checkP99Of(tables+" tables", slices.Clone(waits))
+	// Over a long history, the results that met one crash are under a hundredth of all.
+	byWindow := map[time.Duration][]stamp{}
+	for _, wait := range waits {
+		window := wait.sent.Truncate(commitWindow)
+		byWindow[window] = append(byWindow[window], wait)
+	}
+	for _, window := range slices.Sorted(maps.Keys(byWindow)) {
+		if len(byWindow[window]) >= 100 {
+			c.checkP99Of(fmt.Sprintf("%s tables, for %v from %v,", tables, commitWindow, window), byWindow[window])
+		}
+	}
+}
+
+func (c *Checker) checkP99Of(what string, waits []stamp) {
 	slices.SortStableFunc(waits, func(a, b stamp) int { return cmp.Compare(a.received-a.sent, b.received-b.sent) })
 	if p99 := waits[(len(waits)*99+99)/100-1]; p99.received-p99.sent >= commitP99Bound {
-		c.violateBound(10, "slow commits", Wait{p99.sent, p99.received}, by(p99), "commit p99 on %s tables is %v, over %d results", tables, p99.received-p99.sent, len(waits))
+		c.violateBound(10, "slow commits", Wait{p99.sent, p99.received}, by(p99), "commit p99 on %s is %v, over %d results", what, p99.received-p99.sent, len(waits))
 	}
 }
