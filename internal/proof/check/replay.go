@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// A result that repeats its producer's first or latest step with other rows is no replay. It must be
+// A result that repeats its producer's first step, or one of so many of its latest, with other rows is no replay. It must be
 // called invalid, since "duplicate" would tell its writer that those rows are saved.
+const rememberedSteps = 32
 
 func (r *result) differsFrom(other *result) bool {
 	a, b := totalOf(r.files), totalOf(other.files)
@@ -29,7 +30,7 @@ func (l *lease) sentOnlyFalseReplays(before time.Duration) bool {
 		}
 		s := u.result.step
 		original := certainOf(l.table.sequences[s])
-		remembered := s.sequence == 1 || !slices.ContainsFunc(l.table.sequences[step{s.producer, s.sequence + 1}], sentBefore)
+		remembered := s.sequence == 1 || !slices.ContainsFunc(l.table.sequences[step{s.producer, s.sequence + rememberedSteps}], sentBefore)
 		return original == nil || !remembered || !u.result.differsFrom(original.result)
 	})
 }

@@ -84,10 +84,10 @@ func (b bucket) Stat(_ context.Context, path string) (size int64, err error) {
 	return size, err
 }
 
-// Verify goes by the size, since these objects have no bytes.
+// Verify goes by the size and by whether an object is damaged, since these objects have no bytes.
 func (b bucket) Verify(ctx context.Context, path string, size int64, _ uint32) error {
 	stored, err := b.Stat(ctx, path)
-	if err == nil && stored != size {
+	if o := b.w.store.objects[path]; err == nil && (stored != size || o != nil && o.damaged) {
 		return s3store.ErrDiffers
 	}
 	return err

@@ -204,10 +204,14 @@ func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 	} else {
 		request.Runs = []*tampv1.Run{u.run(rows)}
 		u.lost = h.misbehaves() && h.oneIn(6) || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
+		// A mender may replace a damaged file, and its job's inputs may then go.
+		if u.lost && !h.plan.curated && h.oneIn(3) {
+			u.lost, u.damaged = false, true
+		}
 	}
 	u.put(func() {
 		h.commit(request, func(kind tampv1.VerdictKind) {
-			if u.lost && isCommitted(kind) {
+			if (u.lost || u.damaged) && isCommitted(kind) && !h.weather.healed {
 				h.store.protectInputs(h.lease)
 			}
 		})

@@ -44,7 +44,7 @@ func TestSeeds(t *testing.T) {
 		"two replicas believe that they lead", "read through a paused leader", "log truncated", "recovery from a lost disk",
 		"crash drops an unsynced write", "crash during recovery", "crash during a snapshot", "snapshot copied",
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
-		"run quarantined", "job kills its worker", "garbage held for a missing output", "table dropped",
+		"run quarantined", "job kills its worker", "garbage held for a missing output", "outputs damaged", "table dropped",
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
 		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup step: KIND_FAIL", "backup exported",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",

@@ -73,7 +73,7 @@ func (s *store) paths() []string { return slices.Sorted(maps.Keys(s.objects)) }
 func (s *store) protectInputs(lease *tampv1.Lease) {
 	for _, run := range lease.GetJob().GetInputs() {
 		for _, f := range run.GetFiles() {
-			s.sole[f.GetPath()] = len(s.lost) > 0
+			s.sole[f.GetPath()] = true
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (w *world) remove(path string) {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}
 	if w.store.sole[path] && !w.dropped[uint64(name.Table)] && !w.dropped[w.store.imported[path]] {
-		w.fail("%s is deleted, although the output of the job that replaced it is not in the store", path)
+		w.fail("%s is deleted, although the output of the job that replaced it is missing or damaged", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
 	delete(w.store.objects, path)
@@ -130,7 +130,8 @@ type upload struct {
 	*holder
 	paths   []string
 	objects []*object
-	lost    bool
+	// A lost upload never reaches the store. A damaged one does, at its right size.
+	lost, damaged bool
 }
 
 func (h *holder) newUpload() *upload { return &upload{holder: h} }
@@ -143,7 +144,7 @@ func (u *upload) run(rows []*check.Row) *tampv1.Run {
 		o := &object{rows: rows[:n]}
 		f := &tampv1.File{
 			Path: fmt.Sprint(u.lease.GetPrefix(), len(u.paths)), Bytes: o.size(), Rows: uint64(n),
-			MinKey: rows[0].GetKey(), MaxKey: rows[n-1].GetKey(), Digest: new(uint64),
+			MinKey: rows[0].GetKey(), MaxKey: rows[n-1].GetKey(), Digest: new(uint64), Checksum: new(uint32),
 		}
 		tombstones := uint64(0)
 		for _, row := range o.rows {
@@ -166,12 +167,16 @@ func (u *upload) put(then func()) {
 		return
 	}
 	into := u.store.objects
+	if u.damaged {
+		u.reach("outputs damaged")
+	}
 	if u.lost {
 		u.reach("outputs lost")
 		into = u.store.lost
 	}
 	for i, path := range u.paths {
 		into[path], u.store.newest = u.objects[i], path
+		u.objects[i].damaged = u.damaged
 		u.noteChange(path, nil)
 		u.recordAccess(u.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)
 	}
