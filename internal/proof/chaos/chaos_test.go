@@ -49,7 +49,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 		t.Skip("starts processes")
 	}
 	dir := t.TempDir()
-	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --dir "+dir)
+	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --tls --dir "+dir)
 	must(t, err)
 	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 {
 		t.Fatalf("the report is %+v", r)
@@ -71,6 +71,43 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	})
 	if r, err := runChaos(t, "--safety-only --judge "+dir); err == nil || r.Verified || r.Violations == 0 {
 		t.Fatalf("a history with changed rows got %d violations and the error %v", r.Violations, err)
+	}
+}
+
+func TestACrowdNeedsNoStore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --duration 3s --rate 20 --tables 2 --shards 2 --lease 1s --crowd --minority --safety-only --dir "+t.TempDir())
+	must(t, err)
+	if r.Checked["jobs"] == 0 || r.Checked["tokens from blocks"] == 0 {
+		t.Errorf("it checked %v", r.Checked)
+	}
+}
+
+func TestThePythonClientsSnapshotsAreJudged(t *testing.T) {
+	for printed, sound := range map[string]bool{
+		`{"appended": 2} {"snapshot": 3, "exact": true} {"app`: true,
+		`{"appended": 2} {"snapshot": 1, "exact": true}`:       false,
+		`{"appended": 2} {"snapshot": 2, "exact": false}`:      false,
+	} {
+		if err := new(pythonDrill).judge([]byte(printed)); (err == nil) != sound {
+			t.Errorf("%s gave %v", printed, err)
+		}
+	}
+}
+
+func TestARevokedCredentialOutlastsASecondOnlyAtANodeInTrouble(t *testing.T) {
+	s := newSurvey(check.New())
+	s.add(faultEvent("isolate", "n1", failover, int64(time.Minute), int64(2*time.Minute)))
+	for wait, want := range map[check.Wait]int{
+		{From: 0, To: time.Second / 2}: 0, {From: 0, To: 2 * time.Second}: 1,
+		{From: time.Minute, To: 70 * time.Second}: 0, {From: time.Minute, To: 80 * time.Second}: 1,
+	} {
+		if got := s.lateRevocations(credentialDrill{Accepted: []check.Wait{wait}}, true); len(got) != want {
+			t.Errorf("a call %v after its revocation gave %v", wait, got)
+		}
 	}
 }
 

@@ -126,7 +126,7 @@ func (c *child) run(ctx context.Context) (err error) {
 		}
 		c.store = directStore{store}
 	}
-	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index)); err != nil {
+	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index), logSessions()); err != nil {
 		return err
 	}
 	defer c.client.Close()
@@ -151,7 +151,8 @@ func (c *child) work(ctx context.Context) (err error) {
 		config.Store = recordedStore{c.store, c.history} // A writer records its own puts, with their rows.
 		config.Mergers = map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
 	}
-	if c.Plan.LinesMerger != "" {
+	// A program does not honour cuts, and one such merger keeps its worker from all jobs with cuts.
+	if c.Plan.LinesMerger != "" && c.Index == 0 {
 		if config.Mergers[c.Plan.linesName()], err = program.New([]string{c.Plan.LinesMerger}, 0); err != nil {
 			return err
 		}

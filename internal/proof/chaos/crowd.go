@@ -3,8 +3,11 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"log/slog"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -13,6 +16,31 @@ import (
 
 // A crowd is a load without files. No store limits its rate, so it reaches what only a busy cluster does: clients that
 // send to the node that leads, and doors that ration ingests. Each ingest is one file, and all are due at the same moment.
+
+// logSessions has a client's log say when it has more sessions at once than before. It has several only while it sends
+// to the nodes that lead.
+func logSessions() grpc.DialOption {
+	var mu sync.Mutex
+	open, most := 0, 1
+	count := func(change int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if open += change; open > most {
+			most = open
+			slog.Info("more sessions at once", "sessions", most)
+		}
+	}
+	return grpc.WithChainStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, start grpc.Streamer, options ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := start(ctx, desc, conn, method, options...)
+		if err == nil && desc.ClientStreams {
+			count(1)
+			context.AfterFunc(ctx, func() { count(-1) })
+		}
+		return stream, err
+	})
+}
 
 func (c *child) ingestDeclared(ctx context.Context, ingest *client.Ingest, producer int, step uint64) error {
 	partition, window := cellAt(c.Plan.random(streamRows, uint64(producer), step), step)

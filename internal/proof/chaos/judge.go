@@ -124,7 +124,8 @@ func judge(c config) (*report, error) {
 	verdict := checker.Finish()
 	r.Acknowledged, r.Checked, r.figures = verdict.Acknowledged, verdict.Verified, seen.figures(f)
 	r.Details = verdict.Violations
-	r.Details = slices.Concat(r.Details, f.Findings, seen.lateRevocations(f.Credentials, r.TimeBounds))
+	r.Details = append(r.Details, f.Findings...)
+	r.Details = append(r.Details, seen.lateRevocations(f.Credentials, r.TimeBounds)...)
 	r.Checked["revocations"], r.Checked["denials"] = f.Credentials.Revocations, f.Credentials.Denials
 	r.Checked["Python appends"], r.Checked["Python snapshots"] = f.Python.Appended, f.Python.Snapshots
 	maps.DeleteFunc(r.Checked, func(_ string, count int) bool { return count == 0 })

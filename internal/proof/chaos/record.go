@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -72,8 +73,8 @@ func (h *recorder) connect(addresses []string) (*client.Client, error) {
 	return h.connectAs(h.login, addresses)
 }
 
-func (h *recorder) connectAs(login local.Login, addresses []string) (*client.Client, error) {
-	return login.Dial(client.Config{Addresses: addresses, InOrder: true, Observe: h.observe})
+func (h *recorder) connectAs(login local.Login, addresses []string, options ...grpc.DialOption) (*client.Client, error) {
+	return login.Dial(client.Config{Addresses: addresses, InOrder: true, Observe: h.observe, DialOptions: options})
 }
 
 func (h *recorder) observe(e client.Event) {

@@ -12,11 +12,9 @@ const usagePeriod = 10 * time.Second
 // usage is the most that any node reported.
 type usage struct {
 	// LiveHeapMiB has one figure for each period, so that memory which never levels off shows.
-	LiveHeapMiB []uint64 `json:"live_heap_mib"`
-	PeakRSSMiB  uint64   `json:"peak_rss_mib"`
-	// Sessions rise above the number of clients when those send to the nodes that lead.
-	Sessions      uint64 `json:"sessions"`
-	RationedCalls uint64 `json:"rationed_calls"`
+	LiveHeapMiB   []uint64 `json:"live_heap_mib"`
+	PeakRSSMiB    uint64   `json:"peak_rss_mib"`
+	RationedCalls uint64   `json:"rationed_calls"`
 }
 
 func (r *run) noteUsage(status *tampv1.NodeStatus) {
@@ -29,5 +27,5 @@ func (r *run) noteUsage(status *tampv1.NodeStatus) {
 	}
 	u.LiveHeapMiB[period] = max(u.LiveHeapMiB[period], status.GetLiveHeapBytes()>>20)
 	u.PeakRSSMiB = max(u.PeakRSSMiB, status.GetPeakRssBytes()>>20)
-	u.Sessions, u.RationedCalls = max(u.Sessions, status.GetSessions()), max(u.RationedCalls, status.GetRationedCalls())
+	u.RationedCalls = max(u.RationedCalls, status.GetRationedCalls())
 }
