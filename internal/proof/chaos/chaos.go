@@ -249,7 +249,7 @@ func (r *run) load(ctx context.Context) error {
 	if r.python != "" {
 		tracks = append(tracks, r.drillPython)
 	}
-	if r.noisy {
+	if r.noise != nil {
 		tracks = append(tracks, r.beNoisy)
 	}
 	for _, track := range tracks {

@@ -48,6 +48,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
+	t.Parallel()
 	dir := t.TempDir()
 	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --tls --dir "+dir)
 	must(t, err)

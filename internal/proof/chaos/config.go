@@ -27,8 +27,9 @@ type config struct {
 	json       bool
 	safetyOnly bool
 	// These add loads, or narrow the faults.
-	minority, crowd, noisy, tls bool
-	python, linesMerger         string
+	minority, crowd, tls bool
+	noise                []string
+	python, linesMerger  string
 	// login is the root one of a secured cluster.
 	login local.Login
 	// kinds are the faults to inject.
@@ -60,7 +61,10 @@ func (c *config) bind(f *flag.FlagSet) {
 	})
 	f.BoolVar(&c.minority, "minority", false, "hit only a minority of the nodes at once, so that the time bounds hold throughout")
 	f.BoolVar(&c.crowd, "crowd", false, "declare files without storing them, one for each ingest, for rates that no local store takes")
-	f.BoolVar(&c.noisy, "noisy", false, "add a client that leaks leases, never reads its answers and drops huge tables")
+	f.Func("noisy", "add a client that makes these `kinds` of trouble in tables of its own, separated by commas: "+strings.Join(noiseKinds, ", "), func(list string) error {
+		c.noise = strings.Split(list, ",")
+		return nil
+	})
 	f.StringVar(&c.python, "python", "", "`interpreter` with the package tamp: add a table that the Python client writes and reads")
 	f.StringVar(&c.linesMerger, "lines-merger", "", "`program` such as examples/exec/merge_lines.py: add a table that it merges, as with --exec")
 
@@ -120,7 +124,9 @@ func (c config) check() error {
 		return fmt.Errorf("--lease must be 1s or more, and --delete-delay from 1ms to %v", maxDeleteDelay)
 	case c.login != local.Login{} && (!c.external() || c.login.Credential == ""):
 		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
-	case c.noisy && (c.tls || c.login.Credential != ""):
+	case slices.ContainsFunc(c.noise, func(kind string) bool { return !slices.Contains(noiseKinds, kind) }):
+		return fmt.Errorf("--noisy takes %s", strings.Join(noiseKinds, ", "))
+	case c.noise != nil && (c.tls || c.login.Credential != ""):
 		return errors.New("--noisy needs an open cluster")
 	case c.crowd && c.python+c.linesMerger != "":
 		return errors.New("--python and --lines-merger need real files, and --crowd has none")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,10 @@ const (
 	unreadSessions, unreadListings = 16, 2100
 )
 
+const leaks, neverReads, dropsHuge = "leak", "never-read", "huge-drop"
+
+var noiseKinds = []string{leaks, neverReads, dropsHuge}
+
 type neighbour struct {
 	*child
 	// It counts what it achieved, for its log.
@@ -51,6 +56,9 @@ func (p *plan) noisyTable(kind string) *tampv1.TableSpec {
 
 // beNoisy runs the neighbour until the load ends, and drops the tables that it leaves.
 func (r *run) beNoisy(ctx, loading context.Context) error {
+	if _, err := r.operator.CreateTable(ctx, r.plan.noisyTable("leaky")); err != nil {
+		return err
+	}
 	processes, err := r.spawn(roleNeighbour, 1)
 	if err != nil {
 		return err
@@ -71,10 +79,15 @@ func (r *run) beNoisy(ctx, loading context.Context) error {
 
 func (n *neighbour) run(ctx context.Context) error {
 	group, working := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.leak(working) })
-	group.Go(func() error { return n.dropHugeTables(working) })
+	start := func(kind string, work func(context.Context) error) {
+		if slices.Contains(n.Plan.Noise, kind) {
+			group.Go(func() error { return work(working) })
+		}
+	}
+	start(leaks, n.leak)
+	start(dropsHuge, n.dropHugeTables)
 	for _, address := range n.Plan.Addresses {
-		group.Go(func() error { return n.neverRead(working, address) })
+		start(neverReads, func(ctx context.Context) error { return n.neverRead(ctx, address) })
 	}
 	err := group.Wait()
 	slog.Info("the neighbour ends", "leaked", n.leaked.Load(), "refusals", n.refusals.Load(), "huge drops", n.drops.Load())
@@ -99,9 +112,6 @@ func (n *neighbour) leak(ctx context.Context) error {
 		return err
 	}
 	spec := n.Plan.noisyTable("leaky")
-	if _, err := c.CreateTable(ctx, spec); err != nil {
-		return err
-	}
 	var leakers sync.WaitGroup
 	for i := range 64 {
 		leakers.Go(func() {

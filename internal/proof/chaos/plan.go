@@ -55,13 +55,14 @@ type plan struct {
 	// A crowd has no files. LinesMerger is the program for the table of lines, if there is one.
 	Crowd       bool
 	LinesMerger string
+	Noise       []string
 }
 
 func newPlan(c config) plan {
 	p := plan{
 		Name: "chaos-" + strings.ToLower(crand.Text()[:8]), Dir: c.dir, Seed: c.seed, Epoch: monotonic(),
 		Tables: c.tables, Producers: int(math.Ceil(c.rate * stepEvery.Seconds())), FanIn: c.fanIn,
-		Rate: c.rate, Crowd: c.crowd, LinesMerger: c.linesMerger,
+		Rate: c.rate, Crowd: c.crowd, LinesMerger: c.linesMerger, Noise: c.noise,
 	}
 	if p.Crowd {
 		p.Producers *= p.FanIn - 1

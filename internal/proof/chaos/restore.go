@@ -41,7 +41,7 @@ func (r *run) drillRestore(ctx context.Context) error {
 	}
 	// This is the store through the tap, so anything that the second cluster deletes is judged too.
 	settings := &tampv1.Settings{Store: status.GetSettings().GetStore(), Root: status.GetSettings().GetRoot()}
-	if r.noisy {
+	if r.noise != nil {
 		// The neighbour's files were never stored, so a restore would refuse the backup.
 		return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
 	}
