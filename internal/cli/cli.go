@@ -42,6 +42,7 @@ type commands struct {
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
 	Backup     backupCmd     `cmd:"" group:"Operate" help:"Make, list, check and delete backups of the catalog."`
 	Balancer   balancerCmd   `cmd:"" group:"Operate" help:"Show what the balancer is doing, or pause it."`
+	Upgrade    upgradeCmd    `cmd:"" group:"Operate" help:"Show where a rolling upgrade stands, or finish it."`
 	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`
 
 	Secure  secureCmd  `cmd:"" group:"Deploy" help:"Make the keys and the root credential of a secured cluster."`

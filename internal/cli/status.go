@@ -147,6 +147,9 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	if len(s.Members) > 1 {
 		g.row("Balancer", s.Balancer.GetSummary())
 	}
+	if s.Upgrade != "" {
+		g.row("Upgrade", s.Upgrade)
+	}
 }
 
 func describeGarbage(files, bytes, backupBytes uint64) string {

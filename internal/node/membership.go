@@ -190,7 +190,7 @@ func (n *Node) start(identity *wire.Identity) {
 	}
 	m.scheduler = &scheduler{clock: n.now}
 	m.transport = transport.New(transport.Config{
-		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost,
+		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost, StoredLevel: n.folder.Level,
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)

@@ -162,6 +162,7 @@ func ServerOptions() []grpc.ServerOption { return transport.ServerOptions() }
 // Register adds the peer service to a server made with ServerOptions.
 func (n *Node) Register(s grpc.ServiceRegistrar) {
 	wire.RegisterPeerServer(s, transport.NewService(receiver{n}))
+	wire.RegisterLevelsServer(s, levelService{node: n})
 }
 
 // Started is closed once the node has a genesis.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -38,6 +39,7 @@ func (h *shardHost) publish(now time.Duration) {
 		h.measured, h.rates = c, nil // The jump to a copied snapshot's totals is no rate.
 	}
 	h.rates.measure(now, status)
+	h.followLevel(status.Level)
 	h.view.Store(&view{status: status, settings: h.shard.Catalog().Settings(), at: now})
 }
 
@@ -65,6 +67,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status := &tampv1.NodeStatus{
 		SyncMarker:    n.markers != nil,
 		Build:         n.cfg.Build,
+		KnownLevel:    wire.Level,
 		Unfit:         n.Unfit(),
 		Threads:       readMetric("/sched/threads/total:threads"),
 		LiveHeapBytes: readMetric("/gc/heap/live:bytes"),
@@ -80,6 +83,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Placement = m.placement()
 	m.door.describe(status)
+	status.StoredLevel = n.folder.Level()
 	status.Balancer = m.balancer.status.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()

@@ -18,7 +18,7 @@ func (n *Node) upgrade(identity *wire.Identity) error {
 			return fmt.Errorf("%s still runs the previous release, and this upgrade cannot roll. "+
 				"Stop every member, replace the program on each, and then start them all. Nothing has been changed here", peer)
 		}
-		n.cfg.Logger.Info("migrating the data folder; the previous release will refuse it from now on", "level", wire.Level)
+		n.cfg.Logger.Info("migrating the data folder; the previous release will refuse it from now on", "level", wire.BaseLevel)
 	}
 	damaged, err := n.folder.Migrate(identity, n.markers)
 	if errors.Is(err, logstore.ErrCorrupt) {

@@ -38,7 +38,7 @@ var mayCall = map[string]string{
 	"Overview": "reader writer", "FindUnknown": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"CreateBackup": "",
-	"Init":         "", "Configure": "", "Override": "",
+	"Init":         "", "Configure": "", "FinishUpgrade": "", "Override": "",
 }
 
 var mayBrowse = map[string]string{

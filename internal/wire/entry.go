@@ -6,20 +6,17 @@ import (
 	"slices"
 )
 
-// An entry is stored as its level, in one byte, and its two times. Then come its commands, each as:
+// An entry is stored as the level that last changed this layout, in one byte, and its two times. Then come its commands, each as:
 //
 //	twice its length, plus 1 for a result; then its owner and the packed result, or else a marshalled Command
 //
 // Numbers are varints. The length does not count a result's owner.
 
-// Level is the level of formats and rules that this release writes. It says what may be logged and stored, and never falls.
-const Level = 1
-
 // Level 0 had no byte for the level, but its entries are protobuf messages, which never start with a byte up to
 // this one: that would be a field numbered 0.
 const maxLevelByte = 7
 
-// EntryLevel returns the level at which a stored entry was written.
+// EntryLevel returns the level of a stored entry's layout.
 func EntryLevel(data []byte) int {
 	if len(data) == 0 || data[0] > maxLevelByte {
 		return 0
@@ -34,7 +31,7 @@ func EncodeEntry(entry *Entry) []byte {
 	for _, cmd := range entry.GetCommands() {
 		size += framingBytes + cmd.Size()
 	}
-	b := binary.AppendUvarint(append(make([]byte, 0, size), Level), uint64(entry.GetTimeMs()))
+	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))
 	b = binary.AppendUvarint(b, uint64(entry.GetAgeMs()))
 	for _, cmd := range entry.GetCommands() {
 		if result := cmd.GetResult(); result != "" {
@@ -78,8 +75,8 @@ type EntryReader struct {
 
 // ReadEntry starts to read what EncodeEntry wrote.
 func ReadEntry(data []byte) (*EntryReader, error) {
-	if level := EntryLevel(data); level != Level {
-		return nil, fmt.Errorf("it is of level %d, and the shard is at level %d: run the release that wrote it", level, Level)
+	if level := EntryLevel(data); level != BaseLevel {
+		return nil, fmt.Errorf("it is of level %d, and this release reads level %d: run the release that wrote it", level, BaseLevel)
 	}
 	r := &EntryReader{data: data, packed: packedReader{rest: string(data[1:])}}
 	r.TimeMs, r.AgeMs, r.result.Op = int64(r.packed.uvarint()), int64(r.packed.uvarint()), &r.resultOp

@@ -90,6 +90,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The credential that sent it, or 0.
 	Owner uint64 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The level that it needs, if that is above 1. A leader refuses it until its shard is there.
+	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Result
@@ -161,6 +163,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetOwner() uint64 {
 	if x != nil {
 		return x.Owner
+	}
+	return 0
+}
+
+func (x *Command) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1509,8 +1518,9 @@ type ClusterRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Orders the records. It rises with each change, and does not go back in an override.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// What may be logged and stored.
-	Level         uint32       `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	// What may be logged and stored. A shard takes the higher of its own and a copy's, whatever their versions.
+	Level uint32 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	// Unset in a record that only raises the level.
 	Settings      *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1676,9 +1686,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x82\x0e\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x99\x0e\n" +
 	"\aCommand\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x18\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x18\n" +
 	"\x06result\x18\x0e \x01(\tH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +

@@ -73,12 +73,14 @@ func (LeaseKind) EnumDescriptor() ([]byte, []int) {
 
 // Comes first. Then come the tables, the jobs, the leases and the verdict pages.
 type CatalogHeader struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Incarnations []uint32               `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	Settings     *v1.Settings           `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	Credentials  *v1.CredentialList     `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	TimeMs       int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The level in force. 0 means 1.
+	Level        uint32             `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
+	Shard        uint32             `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnations []uint32           `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Settings     *v1.Settings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Credentials  *v1.CredentialList `protobuf:"bytes,40,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	TimeMs       int64              `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// When files last became garbage.
 	LastRemovalMs int64   `protobuf:"varint,5,opt,name=last_removal_ms,json=lastRemovalMs,proto3" json:"last_removal_ms,omitempty"`
 	LastJob       uint64  `protobuf:"varint,6,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
@@ -138,6 +140,13 @@ func (x *CatalogHeader) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CatalogHeader.ProtoReflect.Descriptor instead.
 func (*CatalogHeader) Descriptor() ([]byte, []int) {
 	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CatalogHeader) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *CatalogHeader) GetShard() uint32 {
@@ -1720,8 +1729,9 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xb8\a\n" +
-	"\rCatalogHeader\x12\x14\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xcf\a\n" +
+	"\rCatalogHeader\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\aR\fincarnations\x12-\n" +
 	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x129\n" +

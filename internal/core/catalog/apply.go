@@ -129,6 +129,9 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_Configure:
 		return c.configure(op.Configure.GetSettings())
 	}
+	if isTrial(cmd) {
+		return c.applyTrial(cmd)
+	}
 	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
 	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
 }

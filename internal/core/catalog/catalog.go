@@ -53,6 +53,7 @@ type Catalog struct {
 	lastJob                JobID
 	starts                 *wire.Starts // Replaced, never changed.
 	totals                 *wire.Totals
+	level                  uint32
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
 	divergence     *wire.Divergence // Replaced, never changed.
@@ -118,6 +119,7 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		settings:       overlay(defaultSettings, settings),
 		clusterVersion: 1,
 		totals:         &wire.Totals{},
+		level:          wire.BaseLevel,
 		tables:         map[TableID]*Table{},
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},

@@ -23,7 +23,7 @@ const versionCountBits = 32
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
 func (c *Catalog) Cluster() *wire.ClusterRecord {
-	return &wire.ClusterRecord{Version: c.clusterVersion, Level: wire.Level, Settings: c.settings}
+	return &wire.ClusterRecord{Version: c.clusterVersion, Level: c.level, Settings: c.settings}
 }
 
 // ChangesSettings reports whether a request to configure is more than a read.
@@ -64,9 +64,16 @@ func (c *Catalog) setCluster(version uint64, settings *tampv1.Settings) {
 	c.epoch++
 }
 
-// NeedsCopy reports whether a record would change this shard's. Shard 0 takes only a newer one, which it lost
-// in an override. Between two of one version it stays the judge.
+// NeedsCopy reports whether a record would change this shard's.
 func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
+	return record.GetLevel() > c.level || c.needsSettings(record)
+}
+
+// needsSettings lets shard 0 take only newer ones, which it lost in an override. Between two of one version it stays the judge.
+func (c *Catalog) needsSettings(record *wire.ClusterRecord) bool {
+	if record.GetSettings() == nil {
+		return false
+	}
 	if record.GetVersion() == c.clusterVersion {
 		return c.shard != ClusterShard && !proto.Equal(record.GetSettings(), c.settings)
 	}
@@ -74,7 +81,8 @@ func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
 }
 
 func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
-	if c.NeedsCopy(record) {
+	c.raiseLevel(record.GetLevel())
+	if c.needsSettings(record) {
 		c.setCluster(record.GetVersion(), record.GetSettings())
 	}
 	return &wire.Outcome{Cluster: c.Cluster()}

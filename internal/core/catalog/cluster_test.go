@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -29,5 +30,20 @@ func TestCopiesOfTheClusterRecordMayComeInAnyOrder(t *testing.T) {
 	}
 	if Check(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level + 1}}}) == nil {
 		t.Error("a record of a later level may be logged")
+	}
+}
+
+func TestARequestWithAFieldOfALaterReleaseIsRefused(t *testing.T) {
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{}}
+	cmd := &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}
+	if err := Check(cmd); err != nil {
+		t.Fatal(err)
+	}
+	wire.SetTrialField(spec.Policy, 1)
+	if err := Check(cmd); !errors.Is(err, errUnknownField) {
+		t.Errorf("the check says %v", err)
+	}
+	if c := New(0, 1, nil); c.RefuseAboveLevel(cmd) != nil || c.RefuseAboveLevel(wire.TrialCommand(1)) == nil {
+		t.Error("a leader must refuse exactly what is above its level")
 	}
 }

@@ -50,7 +50,10 @@ const (
 // Check reports why a command may not enter the log. It needs no state, so any door can call it.
 // It passes no result: one comes only from ResultOf, after CheckCommit.
 func Check(cmd *wire.Command) error {
-	if err := checkSize(cmd.SizeVT()); err != nil {
+	if isTrial(cmd) {
+		return nil
+	}
+	if err := cmp.Or(checkSize(cmd.SizeVT()), checkKnownFields(cmd)); err != nil {
 		return err
 	}
 	switch op := cmd.GetOp().(type) {

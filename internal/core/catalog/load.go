@@ -34,6 +34,9 @@ func Load(from io.Reader) (*Catalog, error) {
 	if len(h.GetIncarnations()) == 0 || h.GetShard() >= MaxShards {
 		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
 	}
+	if h.GetLevel() > wire.Level {
+		return nil, fmt.Errorf("%w (level %d, and this release knows %d)", ErrNewerFormat, h.GetLevel(), wire.Level)
+	}
 	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
 	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
@@ -41,6 +44,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
+	c.raiseLevel(h.GetLevel())
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
 	for _, name := range h.GetBuilds() {

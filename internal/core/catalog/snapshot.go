@@ -74,7 +74,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		f.pages = append(f.pages, *p)
 	}
 	f.header = &wire.CatalogHeader{
-		Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
+		Level: c.level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,

@@ -87,7 +87,9 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			continue
 		}
 		l.pending[r.requestID] = struct{}{}
-		if claim := cmd.GetClaim(); claim != nil {
+		if refusal := l.catalog.RefuseAboveLevel(cmd); refusal != nil {
+			l.answer(r, refusal)
+		} else if claim := cmd.GetClaim(); claim != nil {
 			l.receiveClaim(r, claim)
 		} else if cmd.GetRenew() != nil {
 			l.renewals = append(l.renewals, r)

@@ -138,7 +138,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)
-	status.Replaying = s.replay.underWay(r)
+	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
 		s.census.describe(status)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))

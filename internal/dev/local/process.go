@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -50,8 +51,10 @@ type Process struct {
 	cluster *Cluster
 	args    []string
 
-	mu  sync.Mutex
-	run *run // The latest one; nil before the first.
+	mu sync.Mutex
+	// executable is empty unless it is another than the cluster's.
+	executable string
+	run        *run // The latest one; nil before the first.
 }
 
 type run struct {
@@ -117,6 +120,13 @@ func (p *Process) Start(ctx context.Context) error {
 	return nil
 }
 
+// Install makes later runs use another build of tamp, or this executable again if the path is empty.
+func (p *Process) Install(executable string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.executable = executable
+}
+
 func (p *Process) launch() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -131,7 +141,7 @@ func (p *Process) launch() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.cluster.executable, p.args...)
+	cmd := exec.Command(cmp.Or(p.executable, p.cluster.executable), p.args...)
 	cmd.Env = p.cluster.childEnv()
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = childAttributes()

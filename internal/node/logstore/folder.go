@@ -22,6 +22,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -41,6 +43,9 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+	// level is that of the member file. It is raised only with identityMu held, which orders the writes of that file.
+	level      atomic.Uint32
+	identityMu sync.Mutex
 }
 
 // Open locks a data folder, making it if need be.
@@ -75,12 +80,34 @@ func (f *Folder) Identity() (*wire.Identity, error) {
 		return errors.Join(err, identity.UnmarshalVT(data))
 	})
 	if err == nil && identity.Level > wire.Level {
-		err = fmt.Errorf("level %d is past level %d: %w", identity.Level, wire.Level, ErrNewerFormat)
+		err = fmt.Errorf("the folder is at level %d, and this release knows only level %d: %w", identity.Level, wire.Level, ErrNewerFormat)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
+	f.level.Store(identity.Level)
 	return identity, nil
+}
+
+// Level returns the level of the folder, once Identity has read it. No release that knows less will open the folder.
+func (f *Folder) Level() uint32 { return max(f.level.Load(), wire.BaseLevel) }
+
+// RaiseLevel stores a level in the member file, unless that has a higher one.
+func (f *Folder) RaiseLevel(level uint32) error {
+	f.identityMu.Lock()
+	defer f.identityMu.Unlock()
+	identity, err := f.Identity()
+	if err != nil || level <= f.Level() {
+		return err
+	}
+	if identity == nil {
+		return fmt.Errorf("%s has no %s file", f.dir, memberName)
+	}
+	if err := writeAtomically(f.fs, f.path(memberName), identityWriter(identity, level)); err != nil {
+		return err
+	}
+	f.level.Store(level)
+	return nil
 }
 
 // checkEmpty tells a lost member file from one that an interrupted Adopt never put in place.
@@ -114,7 +141,7 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 		return err
 	}
 	path := f.path(memberName)
-	if err := writeSynced(f.fs, path+partialSuffix, identityWriter(identity)); err != nil {
+	if err := writeSynced(f.fs, path+partialSuffix, identityWriter(identity, f.Level())); err != nil {
 		return err
 	}
 	if err := syncDir(f.fs, f.dir); err != nil {
@@ -126,16 +153,17 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 	return rename(f.fs, path+partialSuffix, path)
 }
 
-// UpdateIdentity replaces the identity of a folder that has one, atomically.
+// UpdateIdentity replaces the identity of a folder that has one, atomically. It keeps the folder's level.
 func (f *Folder) UpdateIdentity(identity *wire.Identity) error {
-	return writeAtomically(f.fs, f.path(memberName), identityWriter(identity))
+	f.identityMu.Lock()
+	defer f.identityMu.Unlock()
+	return writeAtomically(f.fs, f.path(memberName), identityWriter(identity, f.Level()))
 }
 
-// identityWriter stores an identity at this release's level.
-func identityWriter(identity *wire.Identity) func(io.Writer) error {
+func identityWriter(identity *wire.Identity, level uint32) func(io.Writer) error {
 	return func(w io.Writer) error {
 		raised := proto.CloneOf(identity)
-		raised.Level = wire.Level
+		raised.Level = level
 		data, err := raised.MarshalVT()
 		if err != nil {
 			return err

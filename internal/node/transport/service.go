@@ -67,7 +67,7 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 	case g.To != t.cfg.ID:
 		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
 			t.name(t.cfg.ID))
-	case g.Level == 0:
+	case g.Level == 0, t.cfg.StoredLevel != nil && g.Level < t.cfg.StoredLevel():
 		return nil, status.Error(codes.FailedPrecondition, "that node has been upgraded, and cannot work with this release; stop this node, and upgrade it too")
 	case from == nil:
 		return nil, status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)

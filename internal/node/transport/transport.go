@@ -39,6 +39,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Lost, if set, is called when a working connection to a member is broken, as by the end of its process.
 	Lost func(member uint64)
+	// StoredLevel, if set, gives the level of the member's data folder. A peer whose release knows less is refused.
+	StoredLevel func() uint32
 }
 
 // Transport is the sending side of one member. Its methods are safe for concurrent use.

@@ -28,6 +28,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
 	// A fixture has one member, whose seats have nowhere to move.
 	"tamp.wire.Identity.placement",
+	// These matter only above level 1.
+	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

@@ -72,6 +72,7 @@ func (h *host) inspect() {
 	}
 	if now.Applied != before.Applied {
 		h.inspectDurable(now.Applied)
+		h.inspectLevel()
 		if now.Applied%compareEvery == 0 {
 			h.inspectCatalog()
 		}

@@ -58,6 +58,7 @@ func (w *world) settle() {
 		}
 		return ""
 	})
+	w.awaitUpgrade()
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
 	w.awaitColdStarts()

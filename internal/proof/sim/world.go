@@ -35,6 +35,8 @@ type world struct {
 	store   store
 	clients []*client
 	weather weather
+	// upgrader is nil unless the build knows a next level.
+	upgrader *upgrader
 	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
 	dropped map[uint64]bool
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
@@ -82,6 +84,7 @@ func (w *world) start() {
 	}
 	w.startClient("archivist", startArchivist)
 	w.startFaults()
+	w.startUpgrade()
 }
 
 type step struct {

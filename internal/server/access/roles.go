@@ -70,6 +70,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_CreateBackup_FullMethodName:     admins,
 	tampv1.Tamp_Init_FullMethodName:             admins,
 	tampv1.Tamp_Configure_FullMethodName:        admins,
+	tampv1.Tamp_FinishUpgrade_FullMethodName:    admins,
 	tampv1.Tamp_Override_FullMethodName:         admins,
 	tampv1.Tamp_CreateCredential_FullMethodName: admins,
 	tampv1.Tamp_RevokeCredential_FullMethodName: admins,

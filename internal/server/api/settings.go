@@ -14,6 +14,9 @@ import (
 // Configure implements tampv1.TampServer. Shard 0 decides the change, and it succeeds once every shard has a copy.
 // A refused change is nowhere. After any other error it may have been decided, and then still reaches every shard.
 func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
+	if value := wire.TrialField(req); wire.Level > wire.BaseLevel && value != 0 {
+		return s.configureTrial(ctx, value)
+	}
 	change := &wire.Command{Op: &wire.Command_Configure{Configure: req}}
 	if _, err := s.route(change); err != nil {
 		return nil, err
@@ -53,23 +56,33 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 // No client can make this call.
 func (s *Service) CopyClusterRecord(ctx context.Context, record *wire.ClusterRecord) (*wire.ClusterRecord, error) {
 	for {
-		calls := make([]door.Call, s.node.Genesis().GetShards())
-		for i := range calls {
-			calls[i] = door.Call{ID: uint64(i), Shard: uint32(i), Command: &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}}}
-		}
-		outcomes, err := s.exchange(ctx, 0, calls)
+		newest, err := s.copyToShards(ctx, record)
 		if err != nil {
 			return nil, err
-		}
-		newest := outcomes[catalog.ClusterShard].GetCluster()
-		for _, outcome := range outcomes {
-			if outcome.GetCluster().GetVersion() > newest.GetVersion() {
-				newest = outcome.GetCluster()
-			}
 		}
 		if proto.Equal(newest, record) {
 			return record, nil
 		}
 		record = newest
 	}
+}
+
+// copyToShards offers a record to every shard once, and returns the newest of those that they then hold.
+func (s *Service) copyToShards(ctx context.Context, record *wire.ClusterRecord) (*wire.ClusterRecord, error) {
+	calls := make([]door.Call, s.node.Genesis().GetShards())
+	for i := range calls {
+		calls[i] = door.Call{ID: uint64(i), Shard: uint32(i), Command: &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}}}
+	}
+	outcomes, err := s.exchange(ctx, 0, calls)
+	if err != nil {
+		return nil, err
+	}
+	newest, level := outcomes[catalog.ClusterShard].GetCluster(), uint32(0)
+	for _, outcome := range outcomes {
+		level = max(level, outcome.GetCluster().GetLevel())
+		if outcome.GetCluster().GetVersion() > newest.GetVersion() {
+			newest = outcome.GetCluster()
+		}
+	}
+	return &wire.ClusterRecord{Version: newest.GetVersion(), Level: level, Settings: newest.GetSettings()}, nil
 }

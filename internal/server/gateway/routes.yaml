@@ -30,6 +30,7 @@ http:
     - {selector: tamp.v1.Tamp.FindUnknown, post: /v1/unknown, body: "*"}
     - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
+    - {selector: tamp.v1.Tamp.FinishUpgrade, post: /v1/upgrade/finish}
     - {selector: tamp.v1.Tamp.Override, post: /v1/override}
     - {selector: tamp.v1.Tamp.Status, get: /v1/status}
     - {selector: tamp.v1.Tamp.Overview, get: /v1/overview}

@@ -51,6 +51,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 func (s sink) node(status *tampv1.NodeStatus) {
 	s.with("build", status.Build).gauge("build_info", "1, with this binary's build.", 1)
 	s.gauge("ready", "1 if this node is fit to serve, as /readyz says.", one(status.Unfit == ""))
+	s.gauge("known_level", "The highest level of formats and rules that this node's release knows.", float64(status.KnownLevel))
 	s.gauge("sessions", "Client sessions at this node's door.", float64(status.Sessions))
 	s.gauge("idle_slots", "Polls that wait at this node's door.", float64(status.WaitingSlots))
 	s.gauge("rationing", "1 if this node's door rations new ingests, because their leaders are short of CPU.", one(status.Rationing))
@@ -117,6 +118,7 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 
 // leader gives what only the leader reports, so that a plain sum is the cluster's figure.
 func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
+	s.gauge("level", "The level in force. It is below the known one until an upgrade is finished.", float64(shard.Level))
 	s.gauge("tables", "Tables.", float64(shard.Tables))
 	s.gauge("files", "Live files.", float64(shard.Files))
 	s.gauge("backlog_runs", "About how many runs merging will still remove.", float64(shard.BacklogRuns))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/server/upgrade"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -31,6 +32,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	c.joinShards()
 	c.joinWorkers()
 	c.joinBalancer()
+	c.Upgrade = upgrade.Describe(members, c.Shards)
 	for _, m := range members {
 		c.Ready = c.Ready || m.Status.GetReady()
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)

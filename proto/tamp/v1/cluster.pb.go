@@ -640,7 +640,9 @@ type ShardStatus struct {
 	// Digests of this replica's state at the last few points of the log where every replica takes one, oldest first.
 	Checkpoints []*Checkpoint `protobuf:"bytes,60,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
-	Diverged      []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
+	// The level in force, which says what the shard may log and store. 0 while the replica loads.
+	Level         uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *ShardStatus) GetDiverged() []uint64 {
 	return nil
 }
 
+func (x *ShardStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type ReadyWork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -1218,6 +1227,9 @@ type NodeStatus struct {
 	Resources []*Resource `protobuf:"bytes,91,rep,name=resources,proto3" json:"resources,omitempty"`
 	// When the first of this node's certificates expires, in Unix seconds. 0 if it is not secured.
 	CertificateExpiryUnix int64 `protobuf:"varint,92,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	// The highest level that this node's release knows, and that of its data folder, which no earlier release opens.
+	KnownLevel  uint32 `protobuf:"varint,151,opt,name=known_level,json=knownLevel,proto3" json:"known_level,omitempty"`
+	StoredLevel uint32 `protobuf:"varint,152,opt,name=stored_level,json=storedLevel,proto3" json:"stored_level,omitempty"`
 	// Unset for the first second.
 	Balancer *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	// The newest that this node knows. Unset before init.
@@ -1404,6 +1416,20 @@ func (x *NodeStatus) GetResources() []*Resource {
 func (x *NodeStatus) GetCertificateExpiryUnix() int64 {
 	if x != nil {
 		return x.CertificateExpiryUnix
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetKnownLevel() uint32 {
+	if x != nil {
+		return x.KnownLevel
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStoredLevel() uint32 {
+	if x != nil {
+		return x.StoredLevel
 	}
 	return 0
 }
@@ -1921,6 +1947,8 @@ type ClusterStatus struct {
 	Tables string `protobuf:"bytes,121,opt,name=tables,proto3" json:"tables,omitempty"`
 	// Set if a table was named.
 	Diagnosis *Diagnosis `protobuf:"bytes,13,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	// Where a rolling upgrade stands, for the operator. Empty if there is nothing to finish.
+	Upgrade string `protobuf:"bytes,151,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// As the member that decides has it.
 	Balancer      *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2069,6 +2097,13 @@ func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
 	return nil
 }
 
+func (x *ClusterStatus) GetUpgrade() string {
+	if x != nil {
+		return x.Upgrade
+	}
+	return ""
+}
+
 func (x *ClusterStatus) GetBalancer() *BalancerStatus {
 	if x != nil {
 		return x.Balancer
@@ -2205,7 +2240,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
-	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xd7\x0f\n" +
+	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xee\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2270,7 +2305,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x125\n" +
 	"\vcheckpoints\x18< \x03(\v2\x13.tamp.v1.CheckpointR\vcheckpoints\x12\x1a\n" +
-	"\bdiverged\x18= \x03(\x04R\bdiverged\"M\n" +
+	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\"M\n" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
@@ -2278,7 +2314,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd9\a\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9f\b\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2304,7 +2340,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x10 \x01(\bR\aserving\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\tresources\x18[ \x03(\v2\x11.tamp.v1.ResourceR\tresources\x126\n" +
-	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x124\n" +
+	"\x17certificate_expiry_unix\x18\\ \x01(\x03R\x15certificateExpiryUnix\x12 \n" +
+	"\vknown_level\x18\x97\x01 \x01(\rR\n" +
+	"knownLevel\x12\"\n" +
+	"\fstored_level\x18\x98\x01 \x01(\rR\vstoredLevel\x124\n" +
 	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x1d\n" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
@@ -2345,7 +2384,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x9f\x05\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xba\x05\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2364,7 +2403,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
 	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x16\n" +
 	"\x06tables\x18y \x01(\tR\x06tables\x120\n" +
-	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\x124\n" +
+	"\tdiagnosis\x18\r \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\x12\x19\n" +
+	"\aupgrade\x18\x97\x01 \x01(\tR\aupgrade\x124\n" +
 	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\"\xad\x01\n" +
 	"\fMemberStatus\x12\x0f\n" +
 	"\x02id\x18\x8c\x01 \x01(\x04R\x02id\x12\x12\n" +

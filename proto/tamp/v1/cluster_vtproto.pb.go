@@ -397,6 +397,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.RestingBacklogRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestingBacklogRuns))
 		i--
@@ -990,6 +997,20 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.StoredLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredLevel))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.KnownLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownLevel))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Balancer != nil {
 		size, err := m.Balancer.MarshalToSizedBufferVT(dAtA[:i])
@@ -1641,6 +1662,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Upgrade) > 0 {
+		i -= len(m.Upgrade)
+		copy(dAtA[i:], m.Upgrade)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Upgrade)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.Balancer != nil {
 		size, err := m.Balancer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2223,6 +2253,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	if m.RestingBacklogRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestingBacklogRuns))
 	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2354,6 +2387,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Balancer != nil {
 		l = m.Balancer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KnownLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownLevel))
+	}
+	if m.StoredLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredLevel))
 	}
 	if m.Rationing {
 		n += 3
@@ -2610,6 +2649,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.Balancer != nil {
 		l = m.Balancer.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Upgrade)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4876,6 +4919,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5731,6 +5793,44 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownLevel", wireType)
+			}
+			m.KnownLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredLevel", wireType)
+			}
+			m.StoredLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rationing", wireType)
@@ -7457,6 +7557,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Balancer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 151:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrade", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Upgrade = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

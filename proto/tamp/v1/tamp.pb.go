@@ -1977,6 +1977,87 @@ func (x *InitRequest) GetId() uint64 {
 	return 0
 }
 
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+}
+
+type FinishUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The level that is now in force in every shard.
+	Level         uint32 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeResponse) Reset() {
+	*x = FinishUpgradeResponse{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FinishUpgradeResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type ConfigureRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -1989,7 +2070,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2082,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2095,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -2041,7 +2122,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2134,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2147,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OverrideRequest) GetSkipStoreCheck() bool {
@@ -2089,7 +2170,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2182,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2195,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2150,7 +2231,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2243,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2256,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -2347,7 +2428,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\"I\n" +
 	"\vInitRequest\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"d\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x16\n" +
+	"\x14FinishUpgradeRequest\"-\n" +
+	"\x15FinishUpgradeResponse\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"d\n" +
 	"\x10ConfigureRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
 	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
@@ -2365,7 +2449,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xaf\x0e\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xff\x0e\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2395,7 +2479,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x12=\n" +
 	"\fCreateBackup\x12\x1c.tamp.v1.CreateBackupRequest\x1a\x0f.tamp.v1.Backup\x121\n" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
-	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x129\n" +
+	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x12N\n" +
+	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
 	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x125\n" +
 	"\x06Status\x12\x16.tamp.v1.StatusRequest\x1a\x13.tamp.v1.NodeStatus\x12<\n" +
 	"\bOverview\x12\x18.tamp.v1.OverviewRequest\x1a\x16.tamp.v1.ClusterStatusB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
@@ -2413,7 +2498,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -2442,91 +2527,93 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*FindUnknownRequest)(nil),      // 24: tamp.v1.FindUnknownRequest
 	(*FindUnknownResponse)(nil),     // 25: tamp.v1.FindUnknownResponse
 	(*InitRequest)(nil),             // 26: tamp.v1.InitRequest
-	(*ConfigureRequest)(nil),        // 27: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 28: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 29: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 30: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 31: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 32: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 33: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 34: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 35: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 36: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 37: tamp.v1.DeclineRequest
-	(*TakeBlockRequest)(nil),        // 38: tamp.v1.TakeBlockRequest
-	(*Lease)(nil),                   // 39: tamp.v1.Lease
-	(*Verdict)(nil),                 // 40: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 41: tamp.v1.Refusal
-	(*Table)(nil),                   // 42: tamp.v1.Table
-	(*Run)(nil),                     // 43: tamp.v1.Run
-	(*Sequence)(nil),                // 44: tamp.v1.Sequence
-	(*Store)(nil),                   // 45: tamp.v1.Store
-	(*Sketch)(nil),                  // 46: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 47: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 48: tamp.v1.Policy
-	(*Retention)(nil),               // 49: tamp.v1.Retention
-	(*Cells)(nil),                   // 50: tamp.v1.Cells
-	(*Job)(nil),                     // 51: tamp.v1.Job
-	(*Genesis)(nil),                 // 52: tamp.v1.Genesis
-	(*Settings)(nil),                // 53: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 54: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 55: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 56: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 57: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 58: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 59: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 60: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 61: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 62: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 63: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 64: tamp.v1.Credential
-	(*CredentialList)(nil),          // 65: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 66: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 67: tamp.v1.ClusterStatus
+	(*FinishUpgradeRequest)(nil),    // 27: tamp.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),   // 28: tamp.v1.FinishUpgradeResponse
+	(*ConfigureRequest)(nil),        // 29: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 30: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 31: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 32: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 33: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 34: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 35: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 36: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 37: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 38: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 39: tamp.v1.DeclineRequest
+	(*TakeBlockRequest)(nil),        // 40: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 41: tamp.v1.Lease
+	(*Verdict)(nil),                 // 42: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 43: tamp.v1.Refusal
+	(*Table)(nil),                   // 44: tamp.v1.Table
+	(*Run)(nil),                     // 45: tamp.v1.Run
+	(*Sequence)(nil),                // 46: tamp.v1.Sequence
+	(*Store)(nil),                   // 47: tamp.v1.Store
+	(*Sketch)(nil),                  // 48: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 49: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 50: tamp.v1.Policy
+	(*Retention)(nil),               // 51: tamp.v1.Retention
+	(*Cells)(nil),                   // 52: tamp.v1.Cells
+	(*Job)(nil),                     // 53: tamp.v1.Job
+	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
+	(*Settings)(nil),                // 55: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 56: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 57: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 58: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 59: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 60: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 61: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 62: tamp.v1.ListCredentialsRequest
+	(*ImportResponse)(nil),          // 63: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 64: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 65: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 66: tamp.v1.Credential
+	(*CredentialList)(nil),          // 67: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 68: tamp.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 69: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	31, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	32, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	33, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	34, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	35, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	36, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	37, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	38, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	39, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	40, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	41, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	33, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	34, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	35, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	36, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	37, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	38, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	39, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	40, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	41, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	42, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	43, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
 	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
 	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
-	42, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	43, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	44, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	45, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	44, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	45, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
-	42, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	46, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	47, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	48, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	49, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	50, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	46, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	47, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	44, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	48, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	49, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	50, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	51, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	52, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	50, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	50, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	42, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	51, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	52, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	52, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	44, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	53, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	52, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	53, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	54, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	55, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	31, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	32, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	33, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	34, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	35, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	36, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	33, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	38, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
 	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
@@ -2537,51 +2624,53 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
 	24, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	54, // 52: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	55, // 53: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	56, // 54: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	57, // 55: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	58, // 56: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	59, // 57: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	60, // 58: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	56, // 52: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	57, // 53: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	58, // 54: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	59, // 55: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	60, // 56: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	61, // 57: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	62, // 58: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
 	22, // 59: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
 	26, // 60: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	27, // 61: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	28, // 62: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	29, // 63: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	30, // 64: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 65: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	39, // 66: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	39, // 67: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	39, // 68: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	40, // 69: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	40, // 70: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	40, // 71: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 72: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 73: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 74: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	42, // 75: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	42, // 76: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	42, // 77: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 78: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 79: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	42, // 80: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 81: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	61, // 82: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	62, // 83: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	42, // 84: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	63, // 85: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	64, // 86: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	64, // 87: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	65, // 88: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 89: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	66, // 90: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	53, // 91: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	66, // 92: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	66, // 93: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	67, // 94: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	65, // [65:95] is the sub-list for method output_type
-	35, // [35:65] is the sub-list for method input_type
+	29, // 61: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27, // 62: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30, // 63: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	31, // 64: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 65: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 66: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 67: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 68: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 69: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 70: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 71: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 72: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 73: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 74: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 75: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 76: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 77: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	44, // 78: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 79: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 80: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 81: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 82: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	63, // 83: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	64, // 84: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 85: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	65, // 86: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	66, // 87: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	66, // 88: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	67, // 89: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 90: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	68, // 91: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 92: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 93: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	68, // 94: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	68, // 95: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	69, // 96: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	66, // [66:97] is the sub-list for method output_type
+	35, // [35:66] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2611,14 +2700,14 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[11].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[12].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[29].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,7 @@ const (
 	Tamp_CreateBackup_FullMethodName     = "/tamp.v1.Tamp/CreateBackup"
 	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
+	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
 	Tamp_Status_FullMethodName           = "/tamp.v1.Tamp/Status"
 	Tamp_Overview_FullMethodName         = "/tamp.v1.Tamp/Overview"
@@ -97,6 +98,8 @@ type TampClient interface {
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
+	// Puts into force the level of the release that every member now runs. No member can go back afterwards.
+	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*FinishUpgradeResponse, error)
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
 	// so credentials are suspended.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error)
@@ -413,6 +416,16 @@ func (c *tampClient) Configure(ctx context.Context, in *ConfigureRequest, opts .
 	return out, nil
 }
 
+func (c *tampClient) FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*FinishUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishUpgradeResponse)
+	err := c.cc.Invoke(ctx, Tamp_FinishUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -489,6 +502,8 @@ type TampServer interface {
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
+	// Puts into force the level of the release that every member now runs. No member can go back afterwards.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
 	// so credentials are suspended.
 	Override(context.Context, *OverrideRequest) (*NodeStatus, error)
@@ -585,6 +600,9 @@ func (UnimplementedTampServer) Init(context.Context, *InitRequest) (*NodeStatus,
 }
 func (UnimplementedTampServer) Configure(context.Context, *ConfigureRequest) (*Settings, error) {
 	return nil, status.Error(codes.Unimplemented, "method Configure not implemented")
+}
+func (UnimplementedTampServer) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishUpgrade not implemented")
 }
 func (UnimplementedTampServer) Override(context.Context, *OverrideRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
@@ -1070,6 +1088,24 @@ func _Tamp_Configure_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_FinishUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).FinishUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_FinishUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).FinishUpgrade(ctx, req.(*FinishUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Override_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OverrideRequest)
 	if err := dec(in); err != nil {
@@ -1222,6 +1258,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Configure",
 			Handler:    _Tamp_Configure_Handler,
+		},
+		{
+			MethodName: "FinishUpgrade",
+			Handler:    _Tamp_FinishUpgrade_Handler,
 		},
 		{
 			MethodName: "Override",

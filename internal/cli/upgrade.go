@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type upgradeCmd struct {
+	Status upgradeStatusCmd `cmd:"" default:"withargs" help:"Show where each member stands. This is the default."`
+	Finish upgradeFinishCmd `cmd:"" help:"Put the new release's level in force. No member can go back afterwards."`
+}
+
+type upgradeStatusCmd struct{ clusterFlag }
+
+func (c *upgradeStatusCmd) Run(ctx context.Context, out *console) error {
+	cl, nodes, err := c.dial(nil)
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	status, err := askOverview(ctx, cl, nodes, "")
+	if err != nil {
+		return err
+	}
+	g := newGrid(out.stdout)
+	g.row("NODE", "BUILD", "KNOWS LEVEL", "FOLDER'S LEVEL", "LEVEL IN FORCE")
+	for _, m := range status.Members {
+		if node := m.Status; node == nil {
+			g.row(m.Name, "down", "-", "-", "-")
+		} else {
+			g.row(m.Name, node.Build, node.KnownLevel, node.StoredLevel, levelInForce(node))
+		}
+	}
+	g.row()
+	g.row("Upgrade", cmp.Or(status.Upgrade, "nothing to finish"))
+	return g.flush()
+}
+
+// levelInForce gives the level of a node's replicas, or their range.
+func levelInForce(node *tampv1.NodeStatus) string {
+	var levels []uint32
+	for _, shard := range node.Shards {
+		if shard.Level != 0 {
+			levels = append(levels, shard.Level)
+		}
+	}
+	switch {
+	case len(levels) == 0:
+		return "-"
+	case slices.Min(levels) == slices.Max(levels):
+		return fmt.Sprint(levels[0])
+	}
+	return fmt.Sprintf("%d to %d", slices.Min(levels), slices.Max(levels))
+}
+
+type upgradeFinishCmd struct{ connectFlags }
+
+func (*upgradeFinishCmd) Help() string {
+	return "Every member must be up, and run the new release. It is safe to repeat, and must be repeated if it is interrupted."
+}
+
+func (c *upgradeFinishCmd) Run(ctx context.Context, out *console) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		level, err := conn.FinishUpgrade(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out.stdout, "The cluster is at level %d.\n", level)
+		return nil
+	})
+}

@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// A level says what a shard may log and store. Package upgrade explains how it rises, and what a new one must obey.
+
+// BaseLevel is the level at which a cluster starts, and to which one of the first release rises by itself.
+// Level, which is the highest that this build knows, may be above it.
+const BaseLevel = 1
+
+// A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has
+// one more command and one more stored field. Both are a number, under a field number that no .proto file has, so
+// every other build meets them as it would meet a real addition.
+const trialField protowire.Number = 9001
+
+// SetTrialField gives a message the field that only a build with the tag nextlevel knows.
+func SetTrialField(m proto.Message, value uint64) {
+	m.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, trialField, protowire.VarintType), value))
+}
+
+// TrialField returns what SetTrialField gave a message, or 0.
+func TrialField(m proto.Message) uint64 {
+	unknown := m.ProtoReflect().GetUnknown()
+	number, _, tagBytes := protowire.ConsumeTag(unknown)
+	if number != trialField {
+		return 0
+	}
+	value, _ := protowire.ConsumeVarint(unknown[tagBytes:])
+	return value
+}
+
+// TrialCommand returns the command that only a build with the tag nextlevel knows. It raises a shard's number to
+// this one, and its outcome has the number that the shard then holds.
+func TrialCommand(value uint64) *Command {
+	cmd := &Command{Level: BaseLevel + 1}
+	SetTrialField(cmd, value)
+	return cmd
+}

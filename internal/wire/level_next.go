@@ -1,0 +1,6 @@
+//go:build nextlevel
+
+package wire
+
+// Level is the highest level that this build knows.
+const Level = BaseLevel + 1
