@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +16,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	connectTimeout = time.Minute
-	// Writers and readers share this many connections to each node.
-	clientsPerNode = 4
-)
+const connectTimeout = time.Minute
 
 // A cluster is the one under test.
 type cluster struct {
@@ -45,7 +42,7 @@ func openCluster(ctx context.Context, cfg *config) (*cluster, error) {
 		err = c.start(ctx, cfg)
 	}
 	if err == nil {
-		err = c.connect(ctx, cfg.scenario)
+		err = c.connect(ctx, cfg.scenario, cmp.Or(cfg.clients, len(c.addresses)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.close())
@@ -98,8 +95,8 @@ func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args 
 	return args, nil
 }
 
-func (c *cluster) connect(ctx context.Context, s scenario) error {
-	for i := range clientsPerNode * len(c.addresses) {
+func (c *cluster) connect(ctx context.Context, s scenario, clients int) error {
+	for i := range clients {
 		connected, err := connect(ctx, c.login, c.addresses, i)
 		if err != nil {
 			return err

@@ -45,6 +45,7 @@ type config struct {
 	runsPerIngest int
 	flush         int
 	writers       int
+	clients       int
 	listings      float64
 	listCells     int
 
@@ -106,6 +107,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.fanIn, "fan-in", c.fanIn, "inputs of a job")
 	f.IntVar(&c.runsPerIngest, "runs-per-ingest", c.runsPerIngest, "runs in each ingest; 0 is all those of a job")
 	f.IntVar(&c.writers, "writers", c.writers, "most ingests in flight; 0 is twice --slots")
+	f.IntVar(&c.clients, "clients", c.clients, "clients that the writers and readers share; 0 is one for each node")
 	f.Float64Var(&c.listings, "listings", c.listings, "listings due each second, in an open loop")
 	f.IntVar(&c.listCells, "list-cells", c.listCells, "cells in each listing; 0 is the whole table")
 
@@ -167,7 +169,7 @@ func (c *config) check() error {
 		return errors.New("--flush must be above 0, and takes one run in each ingest")
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
-	case min(c.jobs, c.shards, c.replicas, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
+	case min(c.jobs, c.shards, c.replicas, c.clients, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
 		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter) < 0,
 		!(min(c.rate, c.listings, c.zipf, c.longJobs) >= 0):
 		return errors.New("no count, rate or time may be negative")

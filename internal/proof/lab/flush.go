@@ -18,7 +18,8 @@ func (c *config) jobsOfFeed(i int) int {
 
 // feedFlushes makes the ith group of jobs possible. Each flush adds one file to the cell of each job.
 func (b *bench) feedFlushes(ctx context.Context, i int, due time.Time) error {
-	c, n := b.cluster.client(i), b.jobsOfFeed(i)
+	n := b.jobsOfFeed(i)
+	w := b.newWriter(i, n)
 	tables, windows, parts := make([]*table, n), make([]int64, n), make([]client.FlushPart, n)
 	names := make([]string, n)
 	for j := range n {
@@ -26,22 +27,22 @@ func (b *bench) feedFlushes(ctx context.Context, i int, due time.Time) error {
 		names[j] = tables[j].name
 	}
 	return b.inIngests(due, func(_, _ int, due time.Time) error {
-		ingests, err := c.BeginIngests(ctx, names...)
+		ingests, err := w.client.BeginIngests(ctx, names...)
 		if err != nil {
 			return fmt.Errorf("begin a flush: %w", err)
 		}
 		for j, ingest := range ingests {
-			runs := b.makeUpRuns(ingest.Lease, 1)
-			runs[0].Window = windows[j]
-			stamp(runs[0], due)
-			parts[j] = client.FlushPart{Ingest: ingest, Runs: runs}
+			w.runs[j] = w.madeUp[j].makeUp(b.seed, ingest.Lease, 0, windows[j])
+			stamp(w.runs[j], due)
+			parts[j] = client.FlushPart{Ingest: ingest, Runs: w.runs[j : j+1]}
 		}
-		if err := c.Flush(ctx, parts); err != nil {
+		if err := w.client.Flush(ctx, parts); err != nil {
 			return fmt.Errorf("flush: %w", err)
 		}
 		for j, t := range tables {
-			b.noteIngest(t, parts[j].Runs, parts[j].Version)
+			t.acknowledge(contentsOf(parts[j].Runs), parts[j].Version)
 		}
+		b.tally.ingested(bytesOf(w.runs))
 		return nil
 	})
 }

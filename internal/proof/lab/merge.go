@@ -197,7 +197,7 @@ func (m *mergeRun) commitAndAwait(ctx context.Context, inputs []*tampv1.Run) (ou
 	if _, err := m.ingest.Commit(ctx, inputs...); err != nil {
 		return nil, err
 	}
-	m.tally.ingested(inputs)
+	m.tally.ingested(bytesOf(inputs))
 	err = await(ctx, func() (bool, error) {
 		listing, err := m.cluster.client(0).List(ctx, &tampv1.ListFilesRequest{Table: m.spec.GetName()})
 		outputs, m.spec = listing.GetRuns(), listing.GetTable().GetSpec()

@@ -29,33 +29,57 @@ const partition = "tenant-0042/eu-west"
 // preloadRuns is the most runs that one untimed ingest carries.
 const preloadRuns = 1000
 
-// madeUpRun keeps one run's messages together, so that making it costs the lab one allocation, not six.
+// madeUpRun keeps the messages of a run of one file together, so that a writer can make them at once, and reuse them.
 type madeUpRun struct {
 	run    tampv1.Run
 	file   tampv1.File
 	files  [1]*tampv1.File
 	digest uint64
 	keys   [2 * keyBytes]byte
+	stamp  [8]byte
 }
 
-// makeUpRuns returns runs of one file each, whose keys overlap, for a lease. Their windows are left to the caller.
-func (b *bench) makeUpRuns(lease *client.Lease, n int) []*tampv1.Run {
-	runs, block := make([]*tampv1.Run, n), make([]madeUpRun, n)
-	hash := mix(b.seed, lease.GetToken().GetCounter())
-	for i := range block {
-		m := &block[i]
-		for at := 0; at < len(m.keys); at += 8 {
-			hash = mix(hash)
-			binary.BigEndian.PutUint64(m.keys[at:], hash)
-		}
-		m.keys[0] &^= 0x80
-		m.keys[keyBytes] |= 0x80
-		m.digest = mix(hash, 1)
-		m.file.Path, m.file.Bytes, m.file.Rows, m.file.Digest = lease.Path(fileName(m.digest)), fileBytes, fileRows, &m.digest
-		m.file.MinKey, m.file.MaxKey = m.keys[:keyBytes], m.keys[keyBytes:]
-		m.files[0], m.run.Files, m.run.Partition, runs[i] = &m.file, m.files[:], partition, &m.run
+// makeUp fills in the nth run of a lease. The keys of all runs overlap.
+func (m *madeUpRun) makeUp(seed uint64, lease *client.Lease, n int, window int64) *tampv1.Run {
+	hash := mix(seed, lease.GetToken().GetCounter(), uint64(n))
+	for at := 0; at < len(m.keys); at += 8 {
+		hash = mix(hash)
+		binary.BigEndian.PutUint64(m.keys[at:], hash)
 	}
-	return runs
+	m.keys[0] &^= 0x80
+	m.keys[keyBytes] |= 0x80
+	m.digest = mix(hash, 1)
+	m.file.Path, m.file.Bytes, m.file.Rows, m.file.Digest = lease.Path(fileName(m.digest)), fileBytes, fileRows, &m.digest
+	m.file.MinKey, m.file.MaxKey, m.file.Blob = m.keys[:keyBytes], m.keys[keyBytes:], m.stamp[:0]
+	m.files[0], m.run.Files, m.run.Partition, m.run.Window = &m.file, m.files[:], partition, window
+	return &m.run
+}
+
+// A writer commits made-up runs, one ingest after another.
+type writer struct {
+	*bench
+	client *client.Client
+	madeUp []madeUpRun
+	runs   []*tampv1.Run
+}
+
+// newWriter returns the ith writer, whose ingests have at most so many runs.
+func (b *bench) newWriter(i, runs int) writer {
+	return writer{b, b.cluster.client(i), make([]madeUpRun, runs), make([]*tampv1.Run, runs)}
+}
+
+// ingest takes a lease and commits n runs of one window, once adjust has seen them.
+func (w writer) ingest(ctx context.Context, t *table, window int64, n int, adjust func(runs []*tampv1.Run)) error {
+	ingest, err := w.client.BeginIngest(ctx, t.name)
+	if err != nil {
+		return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
+	}
+	runs := w.runs[:n]
+	for i := range runs {
+		runs[i] = w.madeUp[i].makeUp(w.seed, ingest.Lease, i, window)
+	}
+	adjust(runs)
+	return w.commitIngest(ctx, t, ingest, runs)
 }
 
 // fileName returns a name that looks like a UUID, as many engines' names do.
@@ -68,30 +92,16 @@ func fileName(seed uint64) string {
 	return string(name[:])
 }
 
-// ingestMetadata takes a lease and commits n made-up runs, once place has given each its cell.
-func (b *bench) ingestMetadata(ctx context.Context, c *client.Client, t *table, n int, place func(runs []*tampv1.Run)) error {
-	ingest, err := c.BeginIngest(ctx, t.name)
-	if err != nil {
-		return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
-	}
-	runs := b.makeUpRuns(ingest.Lease, n)
-	place(runs)
-	return b.commitIngest(ctx, t, ingest, runs)
-}
-
 func (b *bench) commitIngest(ctx context.Context, t *table, ingest *client.Ingest, runs []*tampv1.Run) error {
+	// The sums are taken while the runs are still in this core's cache.
+	added, size := contentsOf(runs), bytesOf(runs)
 	version, err := ingest.Commit(ctx, runs...)
 	if err != nil {
 		return fmt.Errorf("commit an ingest into %s: %w", t.name, err)
 	}
-	b.noteIngest(t, runs, version)
+	t.acknowledge(added, version)
+	b.tally.ingested(size)
 	return nil
-}
-
-func (b *bench) noteIngest(t *table, runs []*tampv1.Run, version uint64) {
-	t.add(contentsOf(runs))
-	raise(&t.version, int64(version))
-	b.tally.ingested(runs)
 }
 
 // cellOf chooses where the ith job's runs go.
@@ -112,13 +122,9 @@ func (b *bench) cellOf(i int) (t *table, window int64) {
 // feedMetadata ingests the runs that make the ith job possible.
 func (b *bench) feedMetadata(ctx context.Context, i int, due time.Time) error {
 	t, window := b.cellOf(i)
+	w := b.newWriter(i, b.runsPerIngest)
 	return b.inIngests(due, func(_, n int, due time.Time) error {
-		return b.ingestMetadata(ctx, b.cluster.client(i), t, n, func(runs []*tampv1.Run) {
-			for _, run := range runs {
-				run.Window = window
-			}
-			stamp(runs[n-1], due)
-		})
+		return w.ingest(ctx, t, window, n, func(runs []*tampv1.Run) { stamp(runs[n-1], due) })
 	})
 }
 
@@ -129,8 +135,9 @@ func (b *bench) inIngests(due time.Time, send func(first, n int, due time.Time) 
 		if err := send(first, min(b.runsPerIngest, b.fanIn-first), due); err != nil {
 			return err
 		}
-		b.tally.ingest.add(time.Since(due))
-		due = time.Now().Add(-late)
+		took := time.Since(due)
+		b.tally.ingest.add(took)
+		due = due.Add(took - late)
 	}
 	return nil
 }
@@ -153,9 +160,10 @@ func (b *bench) preload(ctx context.Context, tables []*table, cells func(*table)
 	}
 	return parallel(ctx, 64, len(batches), func(ctx context.Context, i int) error {
 		batch, now := batches[i], time.Now()
-		return b.ingestMetadata(ctx, b.cluster.client(i), batch.table, batch.cells*perCell, func(runs []*tampv1.Run) {
+		n := batch.cells * perCell
+		return b.newWriter(i, n).ingest(ctx, batch.table, batch.first, n, func(runs []*tampv1.Run) {
 			for i, run := range runs {
-				run.Window = batch.first + int64(i/perCell)
+				run.Window += int64(i / perCell)
 				if i%perCell < full {
 					run.Files[0].Bytes = fullFileBytes
 				} else if i%perCell == b.fanIn-1 && full == 0 {
@@ -168,7 +176,8 @@ func (b *bench) preload(ctx context.Context, tables []*table, cells func(*table)
 
 // stamp writes into a run when its ingest was due. The grant then tells any worker how long the job waited.
 func stamp(run *tampv1.Run, due time.Time) {
-	run.Files[0].Blob = binary.BigEndian.AppendUint64(nil, uint64(due.UnixNano()))
+	file := run.Files[0]
+	file.Blob = binary.BigEndian.AppendUint64(file.Blob[:0], uint64(due.UnixNano()))
 }
 
 // latestStamp is 0 for a job that only merges the outputs of others.

@@ -51,6 +51,12 @@ func (t *table) add(c contents) {
 	t.digest.Add(c.Digest)
 }
 
+// acknowledge enters an ingest that has committed.
+func (t *table) acknowledge(c contents, version uint64) {
+	t.add(c)
+	raise(&t.version, int64(version))
+}
+
 func (t *table) remove(c contents) { t.add(contents{-c.Files, -c.Rows, -c.Digest}) }
 
 func (t *table) contents() contents { return contents{t.files.Load(), t.rows.Load(), t.digest.Load()} }

@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A tally holds the figures of one timed part. It is safe for concurrent use.
@@ -33,8 +31,8 @@ func newTally() *tally {
 	return t
 }
 
-func (t *tally) ingested(runs []*tampv1.Run) {
-	t.ingestedBytes.Add(bytesOf(runs))
+func (t *tally) ingested(bytes uint64) {
+	t.ingestedBytes.Add(bytes)
 	t.lastIngest.Store(time.Now().UnixNano())
 }
 
