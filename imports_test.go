@@ -25,12 +25,13 @@ var core = map[string][]string{
 	"internal/core/batcher":   {"internal/core/catalog"},
 	"internal/core/balance":   {},
 	"internal/core/histogram": {},
+	"internal/core/idset":     {},
 	"internal/core/pace":      {},
 	"internal/core/timing":    {},
 	"internal/core/placement": {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
-	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram"},
+	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
 	"internal/core/door":      {"internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 

@@ -14,6 +14,9 @@ type Call struct {
 	ID      uint64
 	Shard   uint32
 	Command *wire.Command
+	// resultBytes is the size of a result, and 0 for any other command. The door passes most calls on without
+	// reading their commands, which are in another core's cache.
+	resultBytes int
 }
 
 // CallOf checks and routes a client's call.
@@ -51,7 +54,7 @@ func commitOf(id uint64, commit *tampv1.CommitRequest, shards uint32) (Call, *ta
 		op      wire.Command_Result
 	})
 	m.command.Op, m.op.Result = &m.op, catalog.ResultOf(commit)
-	return Call{id, shardOf(&m.command, shards), &m.command}, nil
+	return Call{ID: id, Shard: shardOf(&m.command, shards), Command: &m.command, resultBytes: len(m.op.Result)}, nil
 }
 
 // Route checks a command and finds its shard.
@@ -59,7 +62,7 @@ func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) 
 	if err := catalog.Check(cmd); err != nil {
 		return Call{}, badRequest(err)
 	}
-	return Call{id, shardOf(cmd, shards), cmd}, nil
+	return Call{ID: id, Shard: shardOf(cmd, shards), Command: cmd, resultBytes: len(cmd.GetResult())}, nil
 }
 
 func badRequest(err error) *tampv1.Refusal {

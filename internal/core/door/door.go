@@ -124,8 +124,12 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 		d.flag(s)
 	}
 	for _, call := range calls {
-		call.Command.SetOwner(s.owner)
+		if call.resultBytes == 0 || wire.CredentialOf(s.owner) != 0 {
+			call.Command.SetOwner(s.owner)
+		}
 		switch {
+		case call.resultBytes > 0:
+			d.forward(s, call)
 		case call.Command.GetClaim() != nil:
 			d.park(s, call)
 		case call.Command.GetDecline() != nil:
@@ -146,7 +150,7 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 
 // forward queues a client's command for its shard's leader.
 func (d *Door) forward(s *Session, call Call) {
-	d.links[call.Shard].add(&op{command: call.Command, session: s, call: call.ID, askedAt: d.now})
+	d.links[call.Shard].add(&op{command: call.Command, resultBytes: call.resultBytes, session: s, call: call.ID, askedAt: d.now})
 }
 
 // Tick is called every replica.TickInterval.

@@ -47,9 +47,10 @@ type link struct {
 
 // An op is a command on its way to a leader.
 type op struct {
-	id      uint64
-	command *wire.Command
-	format  string // Of the offer that a claim was made for.
+	id          uint64
+	command     *wire.Command
+	resultBytes int    // See Call.
+	format      string // Of the offer that a claim was made for.
 	// The caller, unless the command is the door's own.
 	session *Session
 	call    uint64
@@ -62,6 +63,13 @@ type op struct {
 	answered bool
 	sentAt   time.Duration
 	askedAt  time.Duration
+}
+
+func (o *op) size() int {
+	if o.resultBytes > 0 {
+		return o.resultBytes
+	}
+	return o.command.Size()
 }
 
 func (l *link) add(o *op) {
@@ -142,7 +150,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 		return
 	}
 	l.remove(o)
-	if o.command.GetResult() != "" {
+	if o.resultBytes > 0 {
 		d.rationing.answered++
 		d.commitTimes.Add(d.now - o.askedAt)
 	}
@@ -220,7 +228,7 @@ func (d *Door) flush(l *link) {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
 				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)
-				bytes += o.command.Size()
+				bytes += o.size()
 			}
 		}
 		d.env.Forward(l.leader, f)

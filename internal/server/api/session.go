@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/idset"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -23,6 +24,8 @@ const (
 	// At either of these the stream is not read, so results wait in the client and none is refused.
 	maxCalls     = 16 << 10
 	maxCallBytes = 16 << 20
+	// Calls up to this size count only towards maxCalls, which keeps them under half of maxCallBytes.
+	smallCallBytes = 512
 	// A request with more calls than this ends the stream.
 	maxRequestCalls = 64 << 10
 )
@@ -43,12 +46,13 @@ type session struct {
 	encoded codec.Request
 	checked []checkedCall
 
-	mu sync.Mutex
-	// What each call at the door counts for, by id.
-	open   map[uint64]weight
-	load   load
-	queued queue
-	epochs []uint64 // The latest that were queued.
+	mu   sync.Mutex
+	open idset.Set // The calls at the door.
+	// weights has those that are polls or large. Any other counts as one call of no size.
+	weights map[uint64]weight
+	load    load
+	queued  queue
+	epochs  []uint64 // The latest that were queued.
 	// Why the reader stopped: io.EOF if the client has sent its last call.
 	readErr error
 	closed  bool
@@ -57,6 +61,13 @@ type session struct {
 type weight struct {
 	bytes int32
 	poll  bool
+}
+
+func weightOf(c *tampv1.Call, bytes int) weight {
+	if bytes <= smallCallBytes {
+		bytes = 0
+	}
+	return weight{bytes: int32(bytes), poll: c.GetPoll() != nil}
 }
 
 type load struct{ polls, calls, bytes int }
@@ -91,7 +102,7 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 	se := &session{
 		service: s, stream: stream, shards: genesis.Shards, caller: access.CallerOf(stream.Context()), owner: ownerOf(stream.Context()),
 		work: make(chan struct{}, 1), room: make(chan struct{}, 1),
-		open: make(map[uint64]weight),
+		weights: map[uint64]weight{},
 	}
 	first, err := se.receive()
 	if err != nil {
@@ -143,7 +154,7 @@ func (se *session) receive() (req request, err error) {
 		if call, refusal := checkCall(&se.caller, c, se.shards); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
-			req.calls = append(req.calls, checkedCall{call, weight{bytes: int32(bytes), poll: c.GetPoll() != nil}})
+			req.calls = append(req.calls, checkedCall{call, weightOf(c, bytes)})
 		}
 		return nil
 	})
@@ -202,22 +213,37 @@ func (se *session) submit(req request) error {
 
 // admit needs the lock.
 func (se *session) admit(id uint64, w weight) *tampv1.Refusal {
-	if _, ok := se.open[id]; ok {
+	if !se.open.Add(id) {
 		return &tampv1.Refusal{
 			Code:   tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
 			Reason: fmt.Sprintf("call %d is still unanswered; give each call a new id", id),
 		}
 	}
 	if w.poll && se.load.polls >= maxPolls {
+		se.open.Remove(id)
 		return &tampv1.Refusal{
 			Code:         tampv1.RefusalCode_REFUSAL_CODE_THROTTLED,
 			Reason:       fmt.Sprintf("this session has %d polls waiting, which is the limit; open another", maxPolls),
 			RetryAfterMs: 1000,
 		}
 	}
-	se.open[id] = w
+	if w != (weight{}) {
+		se.weights[id] = w
+	}
 	se.load.add(w, +1)
 	return nil
+}
+
+// finish undoes admit, and needs the lock.
+func (se *session) finish(id uint64) {
+	if !se.open.Remove(id) {
+		return
+	}
+	w, heavy := se.weights[id]
+	if heavy {
+		delete(se.weights, id)
+	}
+	se.load.add(w, -1)
 }
 
 // full needs the lock.
@@ -255,10 +281,7 @@ func (se *session) write() error {
 		se.mu.Lock()
 		batch, se.queued = se.queued, queue{outcomes: batch.outcomes[:0], elsewhere: se.queued.elsewhere}
 		for _, o := range batch.outcomes {
-			if w, ok := se.open[o.Id]; ok {
-				delete(se.open, o.Id)
-				se.load.add(w, -1)
-			}
+			se.finish(o.Id)
 		}
 		readErr, unanswered := se.readErr, se.load.calls
 		se.mu.Unlock()
