@@ -28,8 +28,10 @@ type call struct {
 	encoded  []byte
 	tooLarge bool
 	pollWait time.Duration
-	// answered runs once, with no lock held, unless cancel returns true. It gets nil if the client is closed.
+	// The answer goes to one of these, once and with no lock held, unless cancel returns true. It is nil if the
+	// client is closed. The channel has room for it.
 	answered func(*tampv1.Answer)
+	answers  chan *tampv1.Answer
 	// A patient call waits out throttling, and a patient poll lasts until it gets a job.
 	patient bool
 	asked   time.Time // Set only for an observer.
@@ -80,6 +82,14 @@ func (c *call) encodeCommit(commit *tampv1.CommitRequest) {
 	c.tooLarge = len(c.encoded) > maxCallBytes || len(c.encoded) > frameBytes && partsOf(commit) > codec.MaxParts/4
 }
 
+func (c *call) deliver(answer *tampv1.Answer) {
+	if c.answers != nil {
+		c.answers <- answer
+	} else {
+		c.answered(answer)
+	}
+}
+
 func partsOf(commit *tampv1.CommitRequest) (parts int) {
 	for _, run := range commit.GetRuns() {
 		parts += 1 + len(run.GetFiles())
@@ -110,25 +120,18 @@ func (c *call) doubt(answer *tampv1.Answer) error {
 	return doubtful(answer.GetRefusal())
 }
 
-// A blockingCall is a call for whose answer a goroutine waits. Most are reused, with their channel and their buffer.
-type blockingCall struct {
-	call
-	answers chan *tampv1.Answer
-}
-
-func (c *Client) newBlockingCall() *blockingCall {
-	if b, ok := c.spareCalls.Get().(*blockingCall); ok {
-		return b
+// newBlockingCall returns a call for whose answer a goroutine will wait. Most are reused, with their channel and their buffer.
+func (c *Client) newBlockingCall() *call {
+	if spare, ok := c.spareCalls.Get().(*call); ok {
+		*spare = call{encoded: spare.encoded, answers: spare.answers}
+		return spare
 	}
-	b := &blockingCall{answers: make(chan *tampv1.Answer, 1)}
-	b.answered = func(answer *tampv1.Answer) { b.answers <- answer }
-	return b
+	return &call{answers: make(chan *tampv1.Answer, 1)}
 }
 
-// recycle is for a call that a node has answered. If it was sent only once, the session no longer refers to it.
-func (c *Client) recycle(b *blockingCall) {
+// recycle is for a blocking call that a node has answered. If it was sent only once, the session no longer refers to it.
+func (c *Client) recycle(b *call) {
 	if b.resends == 0 && cap(b.encoded) <= 4<<10 {
-		b.call = call{encoded: b.encoded, answered: b.answered}
 		c.spareCalls.Put(b)
 	}
 }

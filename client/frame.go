@@ -1,9 +1,6 @@
 package client
 
 import (
-	"runtime"
-	"time"
-
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -14,20 +11,7 @@ const (
 	// would otherwise wait behind the results of the very leases that they are to keep.
 	maxOwedCalls = 8 << 10
 	maxOwedBytes = 8 << 20
-	// A session with this many calls in flight sends at most one frame in each frameGap, which is the nodes' own
-	// shortest beat. Each frame costs both ends a packet. See journal/one-round-trip.md.
-	busyCalls = 16
-	frameGap  = time.Millisecond
 )
-
-// gather lets other calls join the frame that is about to leave.
-func (s *session) gather(lastFrame time.Time) {
-	if _, calls := s.state(); calls >= busyCalls {
-		time.Sleep(frameGap - time.Since(lastFrame))
-	}
-	// The goroutine that asked is likely one of many that a response has just woken. Those that are ready to run go first.
-	runtime.Gosched()
-}
 
 // take numbers the calls for the next frame of st, and appends them to frame.
 func (s *session) take(st *stream, frame []sending) []sending {

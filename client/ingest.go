@@ -28,6 +28,7 @@ func (c *Client) BeginIngest(ctx context.Context, table string) (*Ingest, error)
 
 // Commit adds runs, oldest first, and returns the first version of the table that has them.
 // After [ErrUnknown], call it again with the same runs. After an invalid verdict the lease is still open.
+// Once it has returned, the caller may change and reuse the runs.
 func (in *Ingest) Commit(ctx context.Context, runs ...*tampv1.Run) (version uint64, err error) {
 	return in.CommitSequence(ctx, "", 0, runs...)
 }

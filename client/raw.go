@@ -61,7 +61,7 @@ func (c *Client) insist(ctx context.Context, request *tampv1.Call) (*tampv1.Answ
 	return c.session.awaitPatiently(ctx, b)
 }
 
-func (s *session) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
+func (s *session) awaitPatiently(ctx context.Context, b *call) (*tampv1.Answer, error) {
 	b.patient = true
 	answer, err := s.await(ctx, b)
 	if err != nil {
@@ -71,17 +71,17 @@ func (s *session) awaitPatiently(ctx context.Context, b *blockingCall) (*tampv1.
 }
 
 // await asks a call and waits for its answer. It takes the call over.
-func (s *session) await(ctx context.Context, b *blockingCall) (*tampv1.Answer, error) {
+func (s *session) await(ctx context.Context, b *call) (*tampv1.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, unknownError(ctx.Err(), nil)
 	}
-	s.ask(&b.call)
+	s.ask(b)
 	var answer *tampv1.Answer
 	select {
 	case answer = <-b.answers:
 	case <-s.client.waits.done(ctx):
-		if s.cancel(&b.call, ignore) {
-			return nil, s.cancelledError(&b.call, ctx.Err())
+		if s.cancel(b, ignore) {
+			return nil, s.cancelledError(b, ctx.Err())
 		}
 		answer = <-b.answers
 	}

@@ -69,7 +69,7 @@ func (s *session) ask(calls ...*call) {
 	for _, c := range calls {
 		if c.tooLarge {
 			c.over = true
-			c.answered(c.sizeRefusal())
+			c.deliver(c.sizeRefusal())
 		}
 	}
 	s.mu.Lock()
@@ -152,28 +152,30 @@ type arrival struct {
 	final  bool
 }
 
-// match pairs answers with their calls, and appends them to arrivals.
+// match pairs answers with their calls. It returns them in arrivals, which must be empty.
 func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival) []arrival {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stream != st {
 		return arrivals // Its polls have been declined, and its other calls will be asked again.
 	}
+	// The calls were last touched by other cores. In a loop of their own, the processor fetches many at once.
 	for _, answer := range answers {
-		sent, known := s.sent[answer.GetId()]
+		sent := s.sent[answer.GetId()]
 		s.forget(sent)
-		final := known && !sent.call.over && !s.retry(sent.call, answer)
-		if final {
-			sent.call.over = true
-			s.resting.settled(sent.call)
-		} else if token := answer.GetLease().GetToken(); token != nil {
+		arrivals = append(arrivals, arrival{sending: sent, answer: answer})
+	}
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.final = a.call != nil && !a.call.over && !s.retry(a.call, a.answer)
+		if a.final {
+			a.call.over = true
+			s.resting.settled(a.call)
+		} else if token := a.answer.GetLease().GetToken(); token != nil {
 			s.push(newCall(releaseCall(&tampv1.ReleaseRequest{Token: token}), ignore))
 		}
-		if known {
-			arrivals = append(arrivals, arrival{sent, answer, final})
-		}
 	}
-	return arrivals
+	return slices.DeleteFunc(arrivals, func(a arrival) bool { return a.call == nil })
 }
 
 // retry reports whether the answer only means that c has to go again, and arranges that.
@@ -295,6 +297,13 @@ func (s *session) door() string {
 	return s.stream.node.address
 }
 
+// isOwed reports whether the node has calls other than polls and renewals that it has yet to answer.
+func (s *session) isOwed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.owed.calls > 0
+}
+
 func (s *session) close() {
 	s.mu.Lock()
 	s.closed = true
@@ -329,6 +338,6 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 
 func finish(calls []*call, answer *tampv1.Answer) {
 	for _, c := range calls {
-		c.answered(answer)
+		c.deliver(answer)
 	}
 }

@@ -26,7 +26,7 @@ func TestFailoverDeclinesPollsAndResendsTheRest(t *testing.T) {
 	}{
 		"broken":    {(*scripted.Node).Kill, 0, 0},
 		"elsewhere": {func(n *scripted.Node) { n.Elsewhere.Store(true) }, 0, 250 * time.Millisecond},
-		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, 500 * time.Millisecond, 850 * time.Millisecond},
+		"silent":    {func(n *scripted.Node) { n.Silent.Store(true) }, 250 * time.Millisecond, 450 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
@@ -53,6 +53,23 @@ func TestFailoverDeclinesPollsAndResendsTheRest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientIsPatientWithASilentNodeWhileTheNextIsSilentToo(t *testing.T) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		commit := startCommit(t.Context(), c)
+		frame := cluster.Expect("commit")
+		for _, n := range cluster.Nodes {
+			n.Silent.Store(true)
+		}
+		time.Sleep(650 * time.Millisecond)
+		if c.Door() != "node0" {
+			t.Fatal("the client left a node that was no slower than the next")
+		}
+		frame.Node.Silent.Store(false)
+		frame.Answer(scripted.Verdict(committed))
+		must(t, commit)
+	})
 }
 
 func TestUnansweredDeclineSurvivesASecondFailover(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 const (
 	maxShards = 64
-	// A client takes shortcuts once it has this many calls in flight for each node. With fewer, the smaller frames
-	// would cost the nodes more than forwarding does.
-	shortcutCalls = 48
+	// A client takes shortcuts once it has this many calls in flight for each node. With fewer, its calls hardly wait for
+	// each other, and further streams would cost the nodes more than forwarding does.
+	shortcutCalls = 8
 	// It keeps them for this long after it was last that busy.
 	shortcutLinger = 3 * time.Second
 )

@@ -33,7 +33,8 @@ type Slot struct {
 // invalid or refused has by then been released as failed. settled must not block.
 func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
 	s := &Slot{client: c, settled: settled, answers: make(chan *tampv1.Answer, 1)}
-	s.poll = newPatientCall(pollCall(poll), func(answer *tampv1.Answer) { s.answers <- answer })
+	s.poll = newPatientCall(pollCall(poll), nil)
+	s.poll.answers = s.answers
 	return s
 }
 

@@ -25,6 +25,8 @@ const (
 	// silenceLimit is how long a node may say nothing. A killed node says nothing until the kernel has freed
 	// its memory, which can take a second, and moving on must fit in that second too.
 	silenceLimit = timing.ClientPatience
+	// Calls that are waiting leave a silent node sooner, if the next node answers a ping. When all nodes are slow, none does.
+	doubtLimit = timing.ClientDoubt
 	// On a slow link a large message looks like silence, so the limit doubles, up to this, while
 	// one node after another falls silent soon after it was reached.
 	maxSilenceLimit = 64 * time.Second
@@ -76,7 +78,7 @@ func (s *session) run() {
 			i = s.shortcut.home
 		}
 		n := c.nodes[i%len(c.nodes)]
-		err := s.visit(n, &r)
+		err := s.visit(n, c.nodes[(i+1)%len(c.nodes)], &r)
 		if c.ctx.Err() != nil {
 			return
 		}
@@ -98,8 +100,8 @@ func (s *session) run() {
 	}
 }
 
-// visit runs one stream and returns why it ended.
-func (s *session) visit(n *node, r *route) error {
+// visit runs one stream and returns why it ended. next is the node that would be tried after it.
+func (s *session) visit(n, next *node, r *route) error {
 	c := s.client
 	named, err := c.naming(c.ctx)
 	if err != nil {
@@ -121,7 +123,7 @@ func (s *session) visit(n *node, r *route) error {
 		end(st.receive(rpc))
 	})
 	pumps.Go(func() { st.scout(ctx, linger) })
-	st.watch(ctx, r)
+	st.watch(ctx, r, next)
 	pumps.Wait()
 	err = context.Cause(ctx)
 	if s.shortcut == nil {
@@ -136,10 +138,11 @@ func (n *node) trouble(err error) error {
 }
 
 // watch keeps the stream's time until it ends.
-func (st *stream) watch(ctx context.Context, r *route) {
+func (st *stream) watch(ctx context.Context, r *route, next *node) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var age, silent, calm, doubted, unserved time.Duration
+	var nextAnswers <-chan struct{} // Set while this node is silent.
 	for {
 		select {
 		case <-ctx.Done():
@@ -149,7 +152,10 @@ func (st *stream) watch(ctx context.Context, r *route) {
 		yieldTick()
 		age, silent, calm = age+tick, silent+tick, calm+tick
 		if st.heard.Swap(false) {
-			silent = 0
+			silent, nextAnswers = 0, nil
+		}
+		if nextAnswers == nil && next != st.node && silent >= doubtLimit-2*tick && st.session.isOwed() {
+			nextAnswers = next.probe(ctx)
 		}
 		if age%pingInterval == 0 {
 			signal(st.ping)
@@ -173,10 +179,27 @@ func (st *stream) watch(ctx context.Context, r *route) {
 		} else if calm >= calmSpell {
 			r.silenceLimit = silenceLimit
 		}
-		if r.givesUp(st.reached.Load(), age, silent) {
+		if r.givesUp(st.reached.Load(), len(nextAnswers) > 0, age, silent) {
 			st.end(errSilent)
 		}
 	}
+}
+
+// probe pings a node's door. The channel gets a value if the door answers promptly, and is serving.
+func (n *node) probe(ctx context.Context) <-chan struct{} {
+	answered := make(chan struct{}, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, pingInterval)
+		defer cancel()
+		rpc, err := n.Session(ctx)
+		if err != nil || rpc.Send(&tampv1.SessionRequest{Session: randomID()}) != nil {
+			return
+		}
+		if response, err := rpc.Recv(); err == nil && !response.GetElsewhere() {
+			signal(answered)
+		}
+	}()
+	return answered
 }
 
 // yieldTick makes a tick wait where goroutines that the network wakes do. A timer puts its goroutine ahead of
@@ -221,11 +244,15 @@ func signal(c chan<- struct{}) {
 }
 
 // givesUp reports whether a stream of this age has been silent for too long.
-func (r *route) givesUp(reached bool, age, silent time.Duration) bool {
+func (r *route) givesUp(reached, nextAnswers bool, age, silent time.Duration) bool {
 	if !reached {
 		return silent >= silenceLimit // Only a ping is in transit.
 	}
-	if silent < r.silenceLimit {
+	limit := r.silenceLimit
+	if nextAnswers && limit == silenceLimit {
+		limit = doubtLimit
+	}
+	if silent < limit {
 		return false
 	}
 	if age-silent < 2*silenceLimit {
@@ -244,7 +271,6 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 	}
 	var frame []sending
 	var request []byte
-	var sentAt time.Time
 	for {
 		request = request[:0]
 		select {
@@ -252,8 +278,9 @@ func (st *stream) send(ctx context.Context, rpc sessionRPC) {
 			return
 		case <-st.ping:
 		case <-s.wake:
-			s.gather(sentAt)
-			sentAt = time.Now()
+			// The goroutine that asked is likely one of many that a response has just woken. Those that are ready to run
+			// go first, and join the frame. A timed wait gathers no more: see journal/one-round-trip.md.
+			runtime.Gosched()
 			frame = s.take(st, frame[:0])
 			if len(frame) == 0 {
 				continue
@@ -291,7 +318,7 @@ func (st *stream) receive(rpc sessionRPC) error {
 		for _, a := range arrivals {
 			st.observe(a.sending, a.answer)
 			if a.final {
-				a.call.answered(a.answer)
+				a.call.deliver(a.answer)
 			}
 		}
 		clear(arrivals)

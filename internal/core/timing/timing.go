@@ -57,6 +57,8 @@ const (
 	SessionAlive = 600 * time.Millisecond
 	// ClientPatience is how long a client stays with a node that says nothing.
 	ClientPatience = 750 * time.Millisecond
+	// ClientDoubt is how long it stays if calls are waiting, and another node answers.
+	ClientDoubt = 350 * time.Millisecond
 	// Drain is how long a node that is stopping waits for its clients to move.
 	Drain = 600 * time.Millisecond
 )

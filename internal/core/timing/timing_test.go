@@ -31,6 +31,7 @@ func TestTheTimingsFitEachOther(t *testing.T) {
 
 		{"a worker keeps getting jobs through one late ping", 2 * ClientPing, SessionAlive},
 		{"a client stays with a node through one late answer", 2 * ClientPing, ClientPatience},
+		{"a node has a ping to answer before its client doubts it", ClientPing + 2*Tick, ClientDoubt},
 		{"every client speaks twice while a node drains", 2 * ClientPing, Drain},
 		{"a client leaves a dead node, and its shards have leaders, within a failover", ClientPatience + election, failover},
 
