@@ -72,9 +72,10 @@ func (h *shardHost) start(boot replica.Boot) {
 	}
 	h.noteState(boot.State)
 	h.shard = shard.New(n.now(), shard.Config{
-		Genesis: h.member.genesis,
-		Shard:   h.id,
-		Replica: replica.Config{ID: h.member.id, Members: h.members, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
+		Genesis:   h.member.genesis,
+		Placement: h.member.placement(),
+		Shard:     h.id,
+		Replica:   replica.Config{ID: h.member.id, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
 	}, boot, h)
 	close(h.loaded)
 	h.mailbox.wake()

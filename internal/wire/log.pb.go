@@ -121,6 +121,7 @@ type Command struct {
 	//	*Command_CancelJob
 	//	*Command_Configure
 	//	*Command_CopyCluster
+	//	*Command_Place
 	//	*Command_Import
 	//	*Command_ReservePaths
 	//	*Command_ReleaseUnneeded
@@ -424,6 +425,15 @@ func (x *Command) GetCopyCluster() *ClusterRecord {
 	return nil
 }
 
+func (x *Command) GetPlace() *v1.Placement {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Place); ok {
+			return x.Place
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetImport() *v1.ImportRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Import); ok {
@@ -585,6 +595,11 @@ type Command_CopyCluster struct {
 	CopyCluster *ClusterRecord `protobuf:"bytes,60,opt,name=copy_cluster,json=copyCluster,proto3,oneof"`
 }
 
+type Command_Place struct {
+	// Only to shard 0. It takes effect if its version is the highest yet.
+	Place *v1.Placement `protobuf:"bytes,140,opt,name=place,proto3,oneof"`
+}
+
 type Command_Import struct {
 	Import *v1.ImportRequest `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
 }
@@ -654,6 +669,8 @@ func (*Command_CancelJob) isCommand_Op() {}
 func (*Command_Configure) isCommand_Op() {}
 
 func (*Command_CopyCluster) isCommand_Op() {}
+
+func (*Command_Place) isCommand_Op() {}
 
 func (*Command_Import) isCommand_Op() {}
 
@@ -1682,11 +1699,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x99\x0e\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xc6\x0e\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x18\n" +
@@ -1724,7 +1741,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"cancel_job\x18\x13 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\tcancelJob\x129\n" +
 	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigure\x12=\n" +
-	"\fcopy_cluster\x18< \x01(\v2\x18.tamp.wire.ClusterRecordH\x00R\vcopyCluster\x120\n" +
+	"\fcopy_cluster\x18< \x01(\v2\x18.tamp.wire.ClusterRecordH\x00R\vcopyCluster\x12+\n" +
+	"\x05place\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementH\x00R\x05place\x120\n" +
 	"\x06import\x18\x1e \x01(\v2\x16.tamp.v1.ImportRequestH\x00R\x06import\x12>\n" +
 	"\rreserve_paths\x18\x1f \x01(\v2\x17.tamp.wire.ReservePathsH\x00R\freservePaths\x12L\n" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
@@ -1858,14 +1876,15 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.DropTableRequest)(nil),        // 29: tamp.v1.DropTableRequest
 	(*v1.CancelJobRequest)(nil),        // 30: tamp.v1.CancelJobRequest
 	(*v1.ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
-	(*v1.ImportRequest)(nil),           // 32: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 33: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 34: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 35: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 36: tamp.v1.Drops
-	(*v1.Replacement)(nil),             // 37: tamp.v1.Replacement
-	(*v1.PollRequest)(nil),             // 38: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 39: tamp.v1.Settings
+	(*v1.Placement)(nil),               // 32: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 33: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 34: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 35: tamp.v1.SubmitJobRequest
+	(*v1.Token)(nil),                   // 36: tamp.v1.Token
+	(*v1.Drops)(nil),                   // 37: tamp.v1.Drops
+	(*v1.Replacement)(nil),             // 38: tamp.v1.Replacement
+	(*v1.PollRequest)(nil),             // 39: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 40: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1895,23 +1914,24 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	30, // 24: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
 	31, // 25: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
 	13, // 26: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	32, // 27: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	12, // 28: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	33, // 29: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	34, // 30: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	35, // 31: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	36, // 32: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	37, // 33: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
-	38, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	39, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	32, // 27: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	33, // 28: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	12, // 29: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	34, // 30: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	35, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	36, // 32: tamp.wire.Result.token:type_name -> tamp.v1.Token
+	37, // 33: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
+	38, // 34: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
+	39, // 35: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 36: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 37: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 38: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	40, // 39: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1949,6 +1969,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_CancelJob)(nil),
 		(*Command_Configure)(nil),
 		(*Command_CopyCluster)(nil),
+		(*Command_Place)(nil),
 		(*Command_Import)(nil),
 		(*Command_ReservePaths)(nil),
 		(*Command_ReleaseUnneeded)(nil),

@@ -500,6 +500,7 @@ type Outcome struct {
 	Table        *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
 	Credential   *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
 	Cluster      *ClusterRecord `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Placement    *v1.Placement  `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
 	// Only part of the command was carried out, to keep its entry short. Send it again.
@@ -614,6 +615,13 @@ func (x *Outcome) GetCluster() *ClusterRecord {
 	return nil
 }
 
+func (x *Outcome) GetPlacement() *v1.Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 func (x *Outcome) GetPresent() []bool {
 	if x != nil {
 		return x.Present
@@ -660,7 +668,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -700,7 +708,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xb1\x04\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xe4\x04\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -713,7 +721,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18( \x01(\v2\x13.tamp.v1.CredentialR\n" +
 	"credential\x122\n" +
-	"\acluster\x18\t \x01(\v2\x18.tamp.wire.ClusterRecordR\acluster\x12\x18\n" +
+	"\acluster\x18\t \x01(\v2\x18.tamp.wire.ClusterRecordR\acluster\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
 	"\x03job\x18\x1f \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
@@ -751,7 +760,8 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Table)(nil),      // 10: tamp.v1.Table
 	(*v1.Credential)(nil), // 11: tamp.v1.Credential
 	(*ClusterRecord)(nil), // 12: tamp.wire.ClusterRecord
-	(*BackupHold)(nil),    // 13: tamp.wire.BackupHold
+	(*v1.Placement)(nil),  // 13: tamp.v1.Placement
+	(*BackupHold)(nil),    // 14: tamp.wire.BackupHold
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -765,12 +775,13 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	10, // 8: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
 	11, // 9: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
 	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
-	13, // 11: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
+	14, // 12: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

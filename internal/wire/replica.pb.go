@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// How a replica stands to its seat.
+type Tenure int32
+
+const (
+	// It holds the seat, or is recovering it.
+	Tenure_TENURE_HOLDING Tenure = 0
+	// It is copying the holder's state, and takes no part in the group.
+	Tenure_TENURE_ARRIVING Tenure = 1
+	// It has given the seat up. It only serves copies.
+	Tenure_TENURE_DEPARTED Tenure = 2
+)
+
+// Enum value maps for Tenure.
+var (
+	Tenure_name = map[int32]string{
+		0: "TENURE_HOLDING",
+		1: "TENURE_ARRIVING",
+		2: "TENURE_DEPARTED",
+	}
+	Tenure_value = map[string]int32{
+		"TENURE_HOLDING":  0,
+		"TENURE_ARRIVING": 1,
+		"TENURE_DEPARTED": 2,
+	}
+)
+
+func (x Tenure) Enum() *Tenure {
+	p := new(Tenure)
+	*p = x
+	return p
+}
+
+func (x Tenure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tenure) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Tenure) Type() protoreflect.EnumType {
+	return &file_internal_wire_replica_proto_enumTypes[0]
+}
+
+func (x Tenure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tenure.Descriptor instead.
+func (Tenure) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{0}
+}
+
 // Where a disk's contents came from.
 type Origin int32
 
@@ -62,11 +115,11 @@ func (x Origin) String() string {
 }
 
 func (Origin) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
+	return file_internal_wire_replica_proto_enumTypes[1].Descriptor()
 }
 
 func (Origin) Type() protoreflect.EnumType {
-	return &file_internal_wire_replica_proto_enumTypes[0]
+	return &file_internal_wire_replica_proto_enumTypes[1]
 }
 
 func (x Origin) Number() protoreflect.EnumNumber {
@@ -75,7 +128,7 @@ func (x Origin) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Origin.Descriptor instead.
 func (Origin) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{1}
 }
 
 // One position in a shard's log. The first byte of the data, if there is any, says whose it is.
@@ -272,11 +325,16 @@ func (x *Snapshot) GetEra() uint64 {
 	return 0
 }
 
-// One member's time from one recovery to the next. A higher generation supersedes a lower.
+// One seat's time from one recovery to the next. A higher generation supersedes a lower.
 type Generation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nonce      uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The seat, the member that runs this generation of it, and the epoch at which it was given the seat.
+	// A handover keeps the generation and the nonce, and raises the epoch. A stored seat and holder may be 0, if the seat has never moved.
+	Seat          uint64 `protobuf:"varint,3,opt,name=seat,proto3" json:"seat,omitempty"`
+	Holder        uint64 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +383,27 @@ func (x *Generation) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Generation) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Generation) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Generation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // What a replica stores beside its entries. Every write replaces it.
 type DiskState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -334,13 +413,18 @@ type DiskState struct {
 	// Unset until there is one. The stored entries start right after it.
 	Snapshot *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Origin   Origin    `protobuf:"varint,5,opt,name=origin,proto3,enum=tamp.wire.Origin" json:"origin,omitempty"`
-	// The latest generation known of each member, this one included, by rising member id.
+	// The latest generation known of each seat, this one included, by rising id.
 	Lives []*Generation `protobuf:"bytes,6,rep,name=lives,proto3" json:"lives,omitempty"`
 	// This write's marker, and the one that it replaces. Both are unset during recovery.
 	Marker         *SyncMarker `protobuf:"bytes,7,opt,name=marker,proto3" json:"marker,omitempty"`
 	PreviousMarker *SyncMarker `protobuf:"bytes,8,opt,name=previous_marker,json=previousMarker,proto3" json:"previous_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 stands for the seat whose id is the member's.
+	Seat   uint64 `protobuf:"varint,9,opt,name=seat,proto3" json:"seat,omitempty"`
+	Tenure Tenure `protobuf:"varint,10,opt,name=tenure,proto3,enum=tamp.wire.Tenure" json:"tenure,omitempty"`
+	// While arriving: the random name of this replica's request for the seat. Once departed: the request that was granted, or 0.
+	Handover      uint64 `protobuf:"fixed64,11,opt,name=handover,proto3" json:"handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskState) Reset() {
@@ -429,6 +513,27 @@ func (x *DiskState) GetPreviousMarker() *SyncMarker {
 	return nil
 }
 
+func (x *DiskState) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *DiskState) GetTenure() Tenure {
+	if x != nil {
+		return x.Tenure
+	}
+	return Tenure_TENURE_HOLDING
+}
+
+func (x *DiskState) GetHandover() uint64 {
+	if x != nil {
+		return x.Handover
+	}
+	return 0
+}
+
 // Names one synced write.
 type SyncMarker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -486,7 +591,8 @@ func (x *SyncMarker) GetSyncs() uint64 {
 // From one replica of a shard to another.
 type ReplicaMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	From  *Generation            `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Unset, like the next field, in messages from or to a replica that is outside the group.
+	From *Generation `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The receiver's generation, as the sender knows it. A message without a body says only this.
 	To *Generation `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -498,6 +604,8 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Fetched
 	//	*ReplicaMessage_Hold
 	//	*ReplicaMessage_Resign
+	//	*ReplicaMessage_SeatRequest
+	//	*ReplicaMessage_SeatReply
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying     bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
@@ -619,6 +727,24 @@ func (x *ReplicaMessage) GetResign() *Resign {
 	return nil
 }
 
+func (x *ReplicaMessage) GetSeatRequest() *SeatRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_SeatRequest); ok {
+			return x.SeatRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetSeatReply() *SeatReply {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_SeatReply); ok {
+			return x.SeatReply
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
@@ -658,6 +784,14 @@ type ReplicaMessage_Resign struct {
 	Resign *Resign `protobuf:"bytes,9,opt,name=resign,proto3,oneof"`
 }
 
+type ReplicaMessage_SeatRequest struct {
+	SeatRequest *SeatRequest `protobuf:"bytes,140,opt,name=seat_request,json=seatRequest,proto3,oneof"`
+}
+
+type ReplicaMessage_SeatReply struct {
+	SeatReply *SeatReply `protobuf:"bytes,141,opt,name=seat_reply,json=seatReply,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hello) isReplicaMessage_Body() {}
@@ -671,6 +805,10 @@ func (*ReplicaMessage_Fetched) isReplicaMessage_Body() {}
 func (*ReplicaMessage_Hold) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Resign) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_SeatRequest) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_SeatReply) isReplicaMessage_Body() {}
 
 // The fields of a raftpb.Message that travel, with an offer in place of a snapshot's data.
 type RaftMessage struct {
@@ -1199,6 +1337,157 @@ func (x *Resign) GetTerm() uint64 {
 	return 0
 }
 
+// From an arriving replica to all the others: say what you hold.
+type SeatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch at which the placement gives the sender its seat.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The random name of the request.
+	Handover uint64 `protobuf:"fixed64,2,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The sender has caught up, so the seat's holder may stop and hand over.
+	Ready         bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatRequest) Reset() {
+	*x = SeatRequest{}
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatRequest) ProtoMessage() {}
+
+func (x *SeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
+func (*SeatRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SeatRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SeatRequest) GetHandover() uint64 {
+	if x != nil {
+		return x.Handover
+	}
+	return 0
+}
+
+func (x *SeatRequest) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+type SeatReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenure Tenure                 `protobuf:"varint,1,opt,name=tenure,proto3,enum=tamp.wire.Tenure" json:"tenure,omitempty"`
+	// The sender runs Raft, and knows of a leader.
+	Running bool `protobuf:"varint,2,opt,name=running,proto3" json:"running,omitempty"`
+	// The request to which a departed sender gave its seat, or 0.
+	Granted  uint64    `protobuf:"fixed64,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	Standing *Standing `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
+	Commit   *Position `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// What it replies to.
+	Request       *SeatRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatReply) Reset() {
+	*x = SeatReply{}
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatReply) ProtoMessage() {}
+
+func (x *SeatReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatReply.ProtoReflect.Descriptor instead.
+func (*SeatReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SeatReply) GetTenure() Tenure {
+	if x != nil {
+		return x.Tenure
+	}
+	return Tenure_TENURE_HOLDING
+}
+
+func (x *SeatReply) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *SeatReply) GetGranted() uint64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
+func (x *SeatReply) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *SeatReply) GetCommit() *Position {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *SeatReply) GetRequest() *SeatRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
@@ -1216,13 +1505,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\x04R\x03era\"B\n" +
+	"\x03era\x18\x05 \x01(\x04R\x03era\"\x84\x01\n" +
 	"\n" +
 	"Generation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc3\x02\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x16\n" +
+	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x9e\x03\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1231,11 +1523,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x12+\n" +
 	"\x05lives\x18\x06 \x03(\v2\x15.tamp.wire.GenerationR\x05lives\x12-\n" +
 	"\x06marker\x18\a \x01(\v2\x15.tamp.wire.SyncMarkerR\x06marker\x12>\n" +
-	"\x0fprevious_marker\x18\b \x01(\v2\x15.tamp.wire.SyncMarkerR\x0epreviousMarker\"6\n" +
+	"\x0fprevious_marker\x18\b \x01(\v2\x15.tamp.wire.SyncMarkerR\x0epreviousMarker\x12\x12\n" +
+	"\x04seat\x18\t \x01(\x04R\x04seat\x12)\n" +
+	"\x06tenure\x18\n" +
+	" \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x1a\n" +
+	"\bhandover\x18\v \x01(\x06R\bhandover\"6\n" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xc1\x03\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb7\x04\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1245,7 +1541,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x06 \x01(\v2\x10.tamp.wire.FetchH\x00R\x05fetch\x12.\n" +
 	"\afetched\x18\a \x01(\v2\x12.tamp.wire.FetchedH\x00R\afetched\x12%\n" +
 	"\x04hold\x18\b \x01(\v2\x0f.tamp.wire.HoldH\x00R\x04hold\x12+\n" +
-	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12\x1c\n" +
+	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12<\n" +
+	"\fseat_request\x18\x8c\x01 \x01(\v2\x16.tamp.wire.SeatRequestH\x00R\vseatRequest\x126\n" +
+	"\n" +
+	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplayingB\x06\n" +
 	"\x04body\"\xe1\x02\n" +
@@ -1286,7 +1585,22 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04Hold\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term*Q\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"U\n" +
+	"\vSeatRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bhandover\x18\x02 \x01(\x06R\bhandover\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xfa\x01\n" +
+	"\tSeatReply\x12)\n" +
+	"\x06tenure\x18\x01 \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x18\n" +
+	"\arunning\x18\x02 \x01(\bR\arunning\x12\x18\n" +
+	"\agranted\x18\x03 \x01(\x06R\agranted\x12/\n" +
+	"\bstanding\x18\x04 \x01(\v2\x13.tamp.wire.StandingR\bstanding\x12+\n" +
+	"\x06commit\x18\x05 \x01(\v2\x13.tamp.wire.PositionR\x06commit\x120\n" +
+	"\arequest\x18\x06 \x01(\v2\x16.tamp.wire.SeatRequestR\arequest*F\n" +
+	"\x06Tenure\x12\x12\n" +
+	"\x0eTENURE_HOLDING\x10\x00\x12\x13\n" +
+	"\x0fTENURE_ARRIVING\x10\x01\x12\x13\n" +
+	"\x0fTENURE_DEPARTED\x10\x02*Q\n" +
 	"\x06Origin\x12\x10\n" +
 	"\fORIGIN_EMPTY\x10\x00\x12\x0f\n" +
 	"\vORIGIN_INIT\x10\x01\x12\x14\n" +
@@ -1306,56 +1620,66 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(Origin)(0),            // 0: tamp.wire.Origin
-	(*LogEntry)(nil),       // 1: tamp.wire.LogEntry
-	(*Position)(nil),       // 2: tamp.wire.Position
-	(*Snapshot)(nil),       // 3: tamp.wire.Snapshot
-	(*Generation)(nil),     // 4: tamp.wire.Generation
-	(*DiskState)(nil),      // 5: tamp.wire.DiskState
-	(*SyncMarker)(nil),     // 6: tamp.wire.SyncMarker
-	(*ReplicaMessage)(nil), // 7: tamp.wire.ReplicaMessage
-	(*RaftMessage)(nil),    // 8: tamp.wire.RaftMessage
-	(*SnapshotOffer)(nil),  // 9: tamp.wire.SnapshotOffer
-	(*Hello)(nil),          // 10: tamp.wire.Hello
-	(*Standing)(nil),       // 11: tamp.wire.Standing
-	(*Fetch)(nil),          // 12: tamp.wire.Fetch
-	(*Fetched)(nil),        // 13: tamp.wire.Fetched
-	(*Hold)(nil),           // 14: tamp.wire.Hold
-	(*Resign)(nil),         // 15: tamp.wire.Resign
+	(Tenure)(0),            // 0: tamp.wire.Tenure
+	(Origin)(0),            // 1: tamp.wire.Origin
+	(*LogEntry)(nil),       // 2: tamp.wire.LogEntry
+	(*Position)(nil),       // 3: tamp.wire.Position
+	(*Snapshot)(nil),       // 4: tamp.wire.Snapshot
+	(*Generation)(nil),     // 5: tamp.wire.Generation
+	(*DiskState)(nil),      // 6: tamp.wire.DiskState
+	(*SyncMarker)(nil),     // 7: tamp.wire.SyncMarker
+	(*ReplicaMessage)(nil), // 8: tamp.wire.ReplicaMessage
+	(*RaftMessage)(nil),    // 9: tamp.wire.RaftMessage
+	(*SnapshotOffer)(nil),  // 10: tamp.wire.SnapshotOffer
+	(*Hello)(nil),          // 11: tamp.wire.Hello
+	(*Standing)(nil),       // 12: tamp.wire.Standing
+	(*Fetch)(nil),          // 13: tamp.wire.Fetch
+	(*Fetched)(nil),        // 14: tamp.wire.Fetched
+	(*Hold)(nil),           // 15: tamp.wire.Hold
+	(*Resign)(nil),         // 16: tamp.wire.Resign
+	(*SeatRequest)(nil),    // 17: tamp.wire.SeatRequest
+	(*SeatReply)(nil),      // 18: tamp.wire.SeatReply
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
-	3,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
-	0,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
-	4,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Generation
-	6,  // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
-	6,  // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
-	4,  // 5: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
-	4,  // 6: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
-	8,  // 7: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	10, // 8: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	11, // 9: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	12, // 10: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	13, // 11: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	14, // 12: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	15, // 13: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
-	1,  // 14: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	2,  // 15: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	9,  // 16: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	2,  // 17: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	0,  // 18: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	4,  // 19: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	2,  // 20: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	2,  // 21: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	1,  // 22: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	9,  // 23: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	4,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
+	1,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
+	5,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Generation
+	7,  // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
+	7,  // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
+	0,  // 5: tamp.wire.DiskState.tenure:type_name -> tamp.wire.Tenure
+	5,  // 6: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
+	5,  // 7: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
+	9,  // 8: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
+	11, // 9: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	12, // 10: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	13, // 11: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	14, // 12: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	15, // 13: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	16, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	17, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
+	18, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
+	2,  // 17: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 18: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	10, // 19: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	3,  // 20: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 21: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 22: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 23: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	3,  // 24: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 25: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	10, // 26: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	0,  // 27: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	12, // 28: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 29: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	17, // 30: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1371,14 +1695,16 @@ func file_internal_wire_replica_proto_init() {
 		(*ReplicaMessage_Fetched)(nil),
 		(*ReplicaMessage_Hold)(nil),
 		(*ReplicaMessage_Resign)(nil),
+		(*ReplicaMessage_SeatRequest)(nil),
+		(*ReplicaMessage_SeatReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

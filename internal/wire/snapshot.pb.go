@@ -105,9 +105,11 @@ type CatalogHeader struct {
 	LastTable      uint64 `protobuf:"varint,61,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
 	ForgottenTable uint64 `protobuf:"varint,62,opt,name=forgotten_table,json=forgottenTable,proto3" json:"forgotten_table,omitempty"`
 	// By rising counter.
-	Blocks        []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Epoch         uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Divergence    *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	Blocks     []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Epoch      uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Divergence *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// Only in shard 0, once members have changed.
+	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *CatalogHeader) GetEpoch() uint64 {
 func (x *CatalogHeader) GetDivergence() *Divergence {
 	if x != nil {
 		return x.Divergence
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetPlacement() *v1.Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -1729,7 +1738,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xcf\a\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x82\b\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1761,7 +1770,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18@ \x01(\x04R\x05epoch\x125\n" +
 	"\n" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
-	"divergence\"\x99\x01\n" +
+	"divergence\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\x99\x01\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
@@ -1935,11 +1945,12 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*Backups)(nil),           // 19: tamp.wire.Backups
 	(*Stamps)(nil),            // 20: tamp.wire.Stamps
 	(*Divergence)(nil),        // 21: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 22: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 23: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 24: tamp.v1.Cells
-	(*Part)(nil),              // 25: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 26: tamp.v1.ReleaseCause
+	(*v1.Placement)(nil),      // 22: tamp.v1.Placement
+	(*v1.TableSpec)(nil),      // 23: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 24: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 25: tamp.v1.Cells
+	(*Part)(nil),              // 26: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 27: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	17, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -1951,25 +1962,26 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	11, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
 	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
 	21, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	3,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	22, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	8,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	9,  // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	23, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	6,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	7,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	24, // 16: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	24, // 17: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	12, // 18: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	25, // 19: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	26, // 20: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	13, // 21: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 22: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
+	3,  // 10: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	23, // 11: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	8,  // 12: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	9,  // 13: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	24, // 14: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	6,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	7,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	25, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	25, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	12, // 19: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	26, // 20: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	27, // 21: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	13, // 22: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 23: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }

@@ -124,6 +124,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.releaseUnneeded(op.ReleaseUnneeded)
 	case *wire.Command_SubmitJob:
 		return c.submitJob(op.SubmitJob)
+	case *wire.Command_Place:
+		return c.place(op.Place)
 	case *wire.Command_CopyCluster:
 		return c.copyCluster(op.CopyCluster)
 	case *wire.Command_Configure:

@@ -234,6 +234,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	// Stamps are kept under the id of the cluster, which is a new one.
 	c.settings, c.stamps = settings, nil
+	c.placement = nil // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
 	for _, old := range c.credentials.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {

@@ -56,8 +56,9 @@ type Catalog struct {
 	level                  uint32
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
-	divergence     *wire.Divergence // Replaced, never changed.
-	epoch          uint64           // See Epoch.
+	divergence     *wire.Divergence  // Replaced, never changed.
+	placement      *tampv1.Placement // Only in shard 0.
+	epoch          uint64            // See Epoch.
 
 	tables   map[TableID]*Table // Dropped ones too.
 	byName   map[string]*Table

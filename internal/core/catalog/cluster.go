@@ -94,3 +94,15 @@ func checkCluster(record *wire.ClusterRecord) error {
 	}
 	return CheckSettings(record.GetSettings())
 }
+
+// Placement returns the latest placement that shard 0 has decided, or nil if it has decided none. It must not be changed.
+func (c *Catalog) Placement() *tampv1.Placement { return c.placement }
+
+// place takes the first placement that is proposed for each version. Its proposer made it from the version before, which
+// members keep on their own disks, so versions do not go back even if an override makes this shard forget some.
+func (c *Catalog) place(proposed *tampv1.Placement) *wire.Outcome {
+	if proposed.GetVersion() > c.placement.GetVersion() {
+		c.placement = proposed
+	}
+	return &wire.Outcome{Placement: c.placement}
+}

@@ -41,6 +41,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	c := New(h.GetShard(), 0, h.GetSettings())
 	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
 	c.credentials, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
+	c.placement = h.GetPlacement()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())

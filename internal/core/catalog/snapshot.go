@@ -77,7 +77,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		Level: c.level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
-		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
+		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
 		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
 		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),

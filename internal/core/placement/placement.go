@@ -1,4 +1,12 @@
-// Package placement decides which members hold each shard's replicas.
+// Package placement decides which members hold each shard's replicas, and in what order seats move.
+//
+// A shard has fixed seats, so Raft is never reconfigured. A change of members (Add, Remove) gives some seats a target.
+// The Mover then starts those moves a few at a time, and records the end of each. Every function here is pure: it
+// proposes the next version of the placement, and shard 0 accepts the first proposal for each version.
+//
+// Invariants: a member is a claimant of at most one seat of a shard, a shard has at most one seat moving, and a seat's
+// epoch rises with each change of holder. They keep shards available. The safety of the data does not rest on
+// them: package replica makes each move safe, whatever placement its members have heard of.
 package placement
 
 import (

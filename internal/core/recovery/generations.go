@@ -6,38 +6,54 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Generations holds the latest generation known of each member, by rising member id.
+// Generations holds the latest generation known of each seat, by rising id. Its elements are replaced, never changed.
 //
 // A recovery counts only replies from members that have stored its new generation, and they refuse every
-// earlier one from then on. That cuts off the member's messages from before the recovery, however
+// earlier one from then on. That cuts off the seat's messages from before the recovery, however
 // late they come, and its old machine, should that return with a marker that matches its own disk.
 type Generations []*wire.Generation
 
 // CompareGenerations orders generations. The nonce makes the order total, so two cannot both be the latest.
+// The epoch comes last, so a recovery supersedes every handover of the generations before it.
 func CompareGenerations(a, b *wire.Generation) int {
-	return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetNonce(), b.GetNonce()))
+	return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetNonce(), b.GetNonce()), cmp.Compare(a.GetEpoch(), b.GetEpoch()))
 }
 
-// NewGenerations returns the generations of a group of the given size, starting from those on the disk.
-func NewGenerations(size int, stored []*wire.Generation) Generations {
-	generations := make(Generations, size)
-	for i := range generations {
-		generations[i] = &wire.Generation{}
+// CompareHolders orders generations by whose holder has the later right to the seat. Two members can
+// have been given one epoch only if an override lost the record of the first.
+func CompareHolders(a, b *wire.Generation) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetHolder(), b.GetHolder()))
+}
+
+// NewGenerations returns the generations of the given seats, starting from those on the disk.
+func NewGenerations(seats []uint64, stored []*wire.Generation) Generations {
+	g := make(Generations, len(seats))
+	copy(g, stored)
+	for place, seat := range seats {
+		if known := g[place]; known.GetSeat() == 0 {
+			g[place] = &wire.Generation{Generation: known.GetGeneration(), Nonce: known.GetNonce(), Seat: seat, Holder: seat}
+		}
 	}
-	copy(generations, stored)
-	return generations
+	return g
 }
 
-// Learn records a member's generation, and reports whether it is later than the one known.
-func (l Generations) Learn(member int, generation *wire.Generation) bool {
-	later := CompareGenerations(generation, l[member]) > 0
+// Learn records a seat's generation, and reports whether it is later than the one known.
+func (g Generations) Learn(place int, generation *wire.Generation) bool {
+	later := CompareGenerations(generation, g[place]) > 0
 	if later {
-		l[member] = generation
+		g[place] = generation
 	}
 	return later
 }
 
-// Begin gives a member a generation that supersedes the one known.
-func (l Generations) Begin(member int, nonce uint64) {
-	l[member] = &wire.Generation{Generation: l[member].GetGeneration() + 1, Nonce: nonce}
+// Begin gives a seat a generation that supersedes the one known.
+func (g Generations) Begin(place int, nonce uint64) {
+	known := g[place]
+	g[place] = &wire.Generation{Generation: known.Generation + 1, Nonce: nonce, Seat: known.Seat, Holder: known.Holder, Epoch: known.Epoch}
+}
+
+// Assign continues a seat's generation under a holder and an epoch.
+func (g Generations) Assign(place int, holder, epoch uint64) {
+	known := g[place]
+	g[place] = &wire.Generation{Generation: known.Generation, Nonce: known.Nonce, Seat: known.Seat, Holder: holder, Epoch: epoch}
 }

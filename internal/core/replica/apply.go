@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // The first byte of an entry's data. An entry without data is a leader's first, or a barrier.
@@ -87,9 +88,12 @@ func (r *Replica) Apply() bool {
 	donating := r.donate()
 	// A group of one confirms at once, and no later event would bring the driver back for it.
 	r.askForReads()
-	if a.timeline == recovery.Timeline(r.log.term) {
+	switch {
+	case r.handover.tenure != wire.Tenure_TENURE_HOLDING:
+		r.reads.fail()
+	case a.timeline == recovery.Timeline(r.log.term):
 		r.reads.finish(a.index)
-	} else {
+	default:
 		// The state may have lost changes, and does not say so yet.
 		r.reads.finish(0)
 	}

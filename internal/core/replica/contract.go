@@ -24,8 +24,8 @@ var ErrNoLeader = errors.New("no leader confirmed the read in time: this node is
 type Config struct {
 	// ID is this member's id.
 	ID uint64
-	// Members is the group, ID included, in the same order on all. The first campaigns first.
-	Members []uint64
+	// Seats is the group, as the member's placement has it. The member is among the claimants of one. The first campaigns first.
+	Seats []*tampv1.Seat
 	// Shards is how many groups may share a link to a member. Zero means 1.
 	Shards uint32
 	// Spread is the same on all members. It varies, between groups, which of them succeeds a dead leader.
@@ -129,8 +129,10 @@ type Status struct {
 	Term, Commit, Applied, Last uint64
 	// WaitingFor holds the members that a recovering replica has not heard from.
 	WaitingFor []uint64
-	// Recovery says, for the operator, what a recovering replica is doing or needs.
+	// Recovery says, for the operator, what a recovering or arriving replica is doing or needs.
 	Recovery string
+	// Seat is the replica's seat, and Epoch the latest in which it knows the seat to have been held.
+	Seat, Epoch uint64
 	// Syncs and Snapshots count since this boot.
 	Syncs, Snapshots uint64
 	// LogBytes is the size of the log in memory.

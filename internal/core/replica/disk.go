@@ -98,6 +98,7 @@ func (r *Replica) nextWrite() *Write {
 		State: &wire.DiskState{
 			Term: l.term, Vote: l.vote, Commit: l.commit, Snapshot: l.snapshot,
 			Origin: r.origin, Lives: slices.Clone(r.generations),
+			Seat: r.seat, Tenure: r.handover.tenure, Handover: r.handover.request,
 		},
 	}
 	if r.census == nil {

@@ -101,7 +101,7 @@ func (r *Replica) campaign() {
 
 // campaignIfFirst gives the preferred leader a head start after a boot.
 func (r *Replica) campaignIfFirst() {
-	if r.cfg.Members[0] == r.cfg.ID {
+	if r.log.seats[0] == r.seat {
 		r.campaign()
 	}
 }
@@ -116,7 +116,7 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 			heard++
 		}
 	}
-	return heard > len(r.cfg.Members)/2
+	return heard > len(r.log.seats)/2
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
@@ -176,19 +176,20 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 // leads, its followers need not wait out its silence. They campaign in turn, so that they do not split the vote.
 // A false alarm does no harm: the others still hear the leader, and refuse the pre-vote.
 func (r *Replica) PeerLost(member uint64) {
-	if r.raft == nil || r.peer(member) == nil || r.election.leader != member {
+	leader := r.peer(r.election.leader)
+	if leader == nil || leader.member != member {
 		return
 	}
 	_ = r.raft.ForgetLeader() // It never fails.
 	r.drain()
-	others := slices.DeleteFunc(slices.Clone(r.cfg.Members), func(id uint64) bool { return id == member })
+	others := slices.DeleteFunc(slices.Clone(r.log.seats), func(id uint64) bool { return id == leader.id })
 	// Groups that had the same leader start with different members, so that its shards are shared out.
-	place := (uint64(slices.Index(others, r.cfg.ID)) + r.cfg.Spread) % uint64(len(others))
+	place := (uint64(slices.Index(others, r.seat)) + r.cfg.Spread) % uint64(len(others))
 	r.election.timer = 1 + place*timing.SuccessorTicks
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.
-// It does nothing if that member is silent or far behind or, if it was named, has much to apply.
+// It does nothing if that member is silent or far behind or, if it was named, has much to apply or a seat that is moving.
 // Status shows the result.
 func (r *Replica) TransferLeadership(to uint64) {
 	if !r.leads() {
@@ -197,7 +198,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 	var best, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		p := r.peer(id)
-		if p == nil || to != 0 && (to != id || p.replaying) || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
+		if p == nil || to != 0 && (to != p.member || p.replaying || r.isMoving(p)) || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
 			return
 		}
 		if progress.Match > bestMatch {
@@ -215,7 +216,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 func (r *Replica) KeepingUp() (members []uint64) {
 	for _, p := range r.peers {
 		if r.leads() && r.ticks-p.heardAt < timing.ResignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
-			members = append(members, p.id)
+			members = append(members, p.member)
 		}
 	}
 	return members

@@ -4,7 +4,7 @@ import "github.com/quarrystone/tamp/internal/wire"
 
 // SettleForMajority weakens the census: once a majority has replied, the rest count as holding nothing.
 func (r *Replica) SettleForMajority() {
-	if r.census == nil || len(r.census.Missing()) > len(r.cfg.Members)/2 {
+	if r.census == nil || len(r.census.Missing()) > len(r.log.seats)/2 {
 		return
 	}
 	for _, id := range r.census.Missing() {
@@ -26,3 +26,25 @@ func (r *Replica) KeepOwnTermAndVote(disk *wire.DiskState) {
 
 // GenerationsOnTheWire lets a test address a message to this replica.
 func (r *Replica) GenerationsOnTheWire() []*wire.Generation { return r.generations }
+
+// RepeatHandovers weakens a departed replica: it grants its seat again, to whichever request it heard last.
+func (r *Replica) RepeatHandovers(request uint64) {
+	if r.handover.tenure == wire.Tenure_TENURE_DEPARTED && r.handover.request != 0 && request != 0 {
+		r.handover.request = request
+	}
+}
+
+// KeepRequest weakens an arriving replica: it goes on with the request on its disk, though no marker vouches for that.
+func (r *Replica) KeepRequest(request uint64) {
+	if r.handover.tenure == wire.Tenure_TENURE_ARRIVING && request != 0 {
+		r.handover.request = request
+	}
+}
+
+// Request returns the name of an arriving replica's request, or 0.
+func (r *Replica) Request() uint64 {
+	if r.handover.tenure != wire.Tenure_TENURE_ARRIVING {
+		return 0
+	}
+	return r.handover.request
+}

@@ -30,11 +30,15 @@ type storm struct {
 	*world
 	// overriding lets an operator override whenever a member waits.
 	overriding bool
+	// moving has seats move between members, with two to spare.
+	moving bool
+	// unrecorded keeps the ends of moves from being recorded.
+	unrecorded bool
 	// calm leaves out the faults that come at random times.
 	calm bool
 	// Each node's old copies of its disk, and the machine that it was last moved from.
-	copies  [6][]fakeDisk
-	retired [6]*node
+	copies  [maxNodes + 1][]fakeDisk
+	retired [maxNodes + 1]*node
 }
 
 func newStorm(seed uint64) *storm {
@@ -101,6 +105,9 @@ func (s *storm) outcome() (failure any) {
 	for _, n := range s.nodes {
 		s.after(s.about(100*ms), n.start)
 	}
+	if s.moving {
+		s.startMoves()
+	}
 	gap := pick(s.world, 60*ms, 200*ms, 500*ms)
 	for s.now < stormTime {
 		s.run(s.about(gap))
@@ -161,6 +168,9 @@ func (s *storm) fault() {
 
 // mayLose keeps to the protocol's assumption: at most a minority have lost state and not recovered.
 func (s *storm) mayLose(n *node) bool {
+	if s.moving {
+		return s.mayLoseSeats(n)
+	}
 	lost := 1
 	for _, other := range s.nodes {
 		if other != n && other.lost {
@@ -205,13 +215,17 @@ func (s *storm) settle() {
 		s.powerCut()
 	}
 	s.startAll()
+	if !s.runUntil(30*time.Second, s.movesAreOver) {
+		violate("stuck moving %v: %s", s.seats(), s.describe())
+	}
 	if !s.progresses(15 * time.Second) {
 		violate("stuck: %s", s.describe())
 	}
 	s.writing = 0
 	s.run(3 * time.Second)
-	for _, n := range s.nodes {
-		if n.machine.state != s.nodes[0].machine.state {
+	for _, seat := range s.seats() {
+		n := s.nodes[seat.Holder-1]
+		if n.machine.state != s.nodes[s.seats()[0].Holder-1].machine.state {
 			violate("the members differ at rest: %s", s.describe())
 		}
 		if len(n.disk.files) > 1 {

@@ -25,8 +25,13 @@ type fetch struct {
 
 // sendHolds asks everyone to keep what follows the copy in progress: any of them may lead by its end.
 func (r *Replica) sendHolds() {
-	hold := &wire.Hold{}
+	hold, recipients := &wire.Hold{}, r.peers
+	if r.handover.tenure != wire.Tenure_TENURE_HOLDING {
+		recipients = r.handover.outsiders
+	}
 	switch {
+	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
+		return
 	case r.snapshots.fetch != nil:
 		hold.Index = r.snapshots.fetch.least
 	case r.copying != nil:
@@ -37,7 +42,7 @@ func (r *Replica) sendHolds() {
 	default:
 		return
 	}
-	for _, p := range r.peers {
+	for _, p := range recipients {
 		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hold{Hold: hold}})
 	}
 }
@@ -69,7 +74,7 @@ func (r *Replica) receiveOffer(p *peer, m *wire.RaftMessage) {
 func (r *Replica) fetchSnapshot(from *peer, offer *wire.SnapshotOffer) {
 	file := r.newFile()
 	r.snapshots.fetch = &fetch{file: file, least: offer.GetIndex(), term: r.log.term}
-	r.chores = append(r.chores, func() { r.env.FetchSnapshot(from.id, offer.GetTicket(), file) })
+	r.chores = append(r.chores, func() { r.env.FetchSnapshot(from.member, offer.GetTicket(), file) })
 	r.sendHolds()
 }
 

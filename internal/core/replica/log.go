@@ -21,7 +21,7 @@ const entryOverhead = 128
 //
 // Invariant: base.Index <= snapshot.Index <= commit <= last().Index.
 type memoryLog struct {
-	members            []uint64
+	seats              []uint64
 	term, vote, commit uint64
 	// snapshot is the latest one, or nil.
 	snapshot *wire.Snapshot
@@ -107,13 +107,13 @@ func (l *memoryLog) dropThrough(index uint64) {
 	l.entries, l.ends = l.entries[n:], l.ends[n:]
 }
 
-// InitialState implements raft.Storage. Membership is fixed, so it is never in the log.
+// InitialState implements raft.Storage. The seats are fixed, so they are never in the log.
 func (l *memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, l.confState(), nil
 }
 
 func (l *memoryLog) confState() *pb.ConfState {
-	return pb.EnsureConfState(&pb.ConfState{Voters: slices.Clone(l.members)})
+	return pb.EnsureConfState(&pb.ConfState{Voters: slices.Clone(l.seats)})
 }
 
 // Entries implements raft.Storage.

@@ -39,10 +39,12 @@ type fakeDisk struct {
 	state   *wire.DiskState
 	entries []*wire.LogEntry
 	files   map[uint64]toyState
+	// version is that of the placement which the disk holds.
+	version int
 }
 
 func (d fakeDisk) clone() fakeDisk {
-	return fakeDisk{state: d.state, entries: slices.Clone(d.entries), files: maps.Clone(d.files)}
+	return fakeDisk{state: d.state, entries: slices.Clone(d.entries), files: maps.Clone(d.files), version: d.version}
 }
 
 func (d *fakeDisk) addFile(file uint64, s toyState) {
@@ -77,15 +79,13 @@ func (n *node) recovering() bool {
 }
 
 func (n *node) start() {
-	if n.up() {
+	if n.up() || !n.keepsReplica() {
 		return
 	}
 	w, file := n.world, n.disk.state.GetSnapshot().GetFile()
 	maps.DeleteFunc(n.disk.files, func(f uint64, _ toyState) bool { return f != file })
 	cfg := replica.Config{ID: n.id, Seed: w.random.Uint64(), Shards: w.shards, SnapshotFloor: w.floor, Name: func(id uint64) string { return fmt.Sprint("n", id) }}
-	for _, member := range w.nodes {
-		cfg.Members = append(cfg.Members, member.id)
-	}
+	cfg.Seats = w.placements[n.disk.version]
 	boot := replica.Boot{State: n.disk.state, Entries: slices.Clone(n.disk.entries), Snapshot: n.disk.files[file], Marker: n.marker}
 	n.machine = &toy{node: n}
 	n.replica = replica.New(w.now, cfg, boot, n, n.machine)
@@ -215,8 +215,9 @@ func (n *node) Write(w *replica.Write) {
 	}
 	n.writing = w
 	n.onDisk(n.world.about(n.syncTime), func() {
+		outside := n.marker == nil || n.disk.state.GetTenure() != wire.Tenure_TENURE_HOLDING
 		n.disk.apply(w)
-		if n.marker == nil && w.State.GetMarker() != nil {
+		if outside && w.State.GetMarker() != nil && w.State.GetTenure() == wire.Tenure_TENURE_HOLDING {
 			n.lost = false
 		}
 		n.marker, n.writing = w.State.GetMarker(), nil

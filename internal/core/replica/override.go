@@ -23,7 +23,7 @@ func (r *Replica) Override(_ time.Duration) error {
 		return err
 	}
 	r.census.Trust()
-	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.cfg.ID
+	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.seat
 	r.disk.dirty = true
 	for _, p := range r.peers {
 		if !slices.Contains(r.census.Missing(), p.id) {
@@ -41,10 +41,10 @@ func (r *Replica) OverrideDonor() (uint64, error) {
 		return 0, nil
 	}
 	if !r.census.Trustworthy() {
-		return 0, errors.New("cannot override: " + r.census.Explain(r.name))
+		return 0, errors.New("cannot override: " + r.census.Explain(r.nameOfHolder))
 	}
 	best, _ := r.census.Proof()
-	return best.Donor, nil
+	return r.memberIn(best.Donor), nil
 }
 
 // Unapplied returns what the machine would be given if the rest of the log committed.
@@ -98,5 +98,5 @@ func (r *Replica) receiveAlignment(leader *peer, m *wire.Fetched) {
 	// A log that reaches the leader's term holds everything that this member may have helped to commit.
 	r.stopRaft()
 	r.dropFetch()
-	r.beginCopy(recovery.Proof{Donor: leader.id, Target: position{Term: a.term}, Term: a.term})
+	r.beginCopy(leader, recovery.Proof{Donor: leader.id, Target: position{Term: a.term}, Term: a.term})
 }

@@ -26,7 +26,7 @@ const (
 func (r *Replica) startRaft() {
 	inflightBytes := r.share(maxInflightBytes)
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.cfg.ID,
+		ID:                        r.seat,
 		ElectionTick:              timing.LeaseTicks,
 		HeartbeatTick:             timing.HeartbeatTicks,
 		Storage:                   &r.log,
@@ -87,7 +87,7 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	case kind == pb.MsgApp && len(m.GetEntries()) > 0 && r.backlogged():
 	default:
 		r.step(&pb.Message{
-			Type: &kind, From: &p.id, To: &r.cfg.ID,
+			Type: &kind, From: &p.id, To: &r.seat,
 			Term: new(m.GetTerm()), LogTerm: new(m.GetLogTerm()), Index: new(m.GetIndex()), Commit: new(m.GetCommit()),
 			Entries: entriesFromWire(m.GetEntries()), Context: m.GetContext(),
 			Reject: new(m.GetReject()), RejectHint: new(m.GetRejectHint()),
@@ -103,7 +103,7 @@ func IsHeartbeat(m *wire.ReplicaMessage) bool {
 
 // fromLeader returns an empty message, as the leader of a term might have sent it.
 func (r *Replica) fromLeader(kind pb.MessageType, leader, term uint64) *pb.Message {
-	return &pb.Message{Type: &kind, From: &leader, To: &r.cfg.ID, Term: &term}
+	return &pb.Message{Type: &kind, From: &leader, To: &r.seat, Term: &term}
 }
 
 func (r *Replica) step(m *pb.Message) {
@@ -167,7 +167,7 @@ func (r *Replica) store(m *pb.Message) {
 		switch {
 		case raft.IsLocalMsgTarget(response.GetFrom()):
 			_ = r.raft.Step(response) // Raft refuses only proposals and strangers.
-		case response.GetTo() == r.cfg.ID:
+		case response.GetTo() == r.seat:
 			r.stepSynced(response)
 		default:
 			r.sendSynced(r.peer(response.GetTo()), r.toWire(response))

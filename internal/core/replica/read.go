@@ -70,12 +70,12 @@ func (r *Replica) receiveRead(p *peer, m *wire.RaftMessage) {
 		return
 	}
 	r.releaseNotice(p)
-	if len(r.cfg.Members) == 3 && m.GetTerm() == r.log.term && r.log.commit >= r.election.first.Index {
+	if len(r.log.seats) == 3 && m.GetTerm() == r.log.term && r.log.commit >= r.election.first.Index {
 		answer := &wire.RaftMessage{Type: int32(pb.MsgReadIndexResp), Term: r.log.term, Index: r.log.commit, Entries: m.GetEntries()}
 		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: answer}})
 		return
 	}
-	r.step(&pb.Message{Type: new(pb.MsgReadIndex), From: &p.id, To: &r.cfg.ID, Entries: entriesFromWire(m.GetEntries())})
+	r.step(&pb.Message{Type: new(pb.MsgReadIndex), From: &p.id, To: &r.seat, Entries: entriesFromWire(m.GetEntries())})
 }
 
 func (q *reads) askAgain() { q.retryAt = q.now }
@@ -103,5 +103,14 @@ func (q *reads) finish(applied uint64) {
 		q.queue[0] = read{}
 		q.queue, q.confirmed, q.asked = q.queue[1:], max(q.confirmed-1, 0), max(q.asked-1, 0)
 		first.done(err)
+	}
+}
+
+// fail ends every read, since no leader will answer a replica that is outside the group.
+func (q *reads) fail() {
+	waiting := q.queue
+	q.queue, q.confirmed, q.asked = nil, 0, 0
+	for _, read := range waiting {
+		read.done(ErrNoLeader)
 	}
 }

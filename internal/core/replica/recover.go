@@ -16,6 +16,8 @@ const (
 
 type copying struct {
 	*recovery.Copy
+	// from is the donor. It is nil if that is this replica, which then has nothing to copy.
+	from *peer
 	// askedAt and heardAt are ticks. wait is how long the request has before it is sent again.
 	askedAt, heardAt, wait uint64
 }
@@ -29,25 +31,48 @@ func (r *Replica) Generations() []uint64 {
 	return nonces
 }
 
-// admit reports whether a message is between the latest generations of its two members.
-func (r *Replica) admit(p *peer, m *wire.ReplicaMessage) bool {
-	r.learn(p, m.GetFrom())
-	if r.generations.Learn(r.self, m.GetTo()) {
-		// Someone has recovered in this member's name since its disk was written.
-		r.beginRecovery()
+// admit reports whether a message is between the latest generations of its two seats.
+func (r *Replica) admit(from uint64, p *peer, m *wire.ReplicaMessage) bool {
+	if r.handover.tenure != wire.Tenure_TENURE_HOLDING || m.GetTo().GetSeat() != r.seat {
+		return false
+	}
+	if !r.isFormerHolder(p, m.GetFrom()) {
+		r.learn(p, m.GetFrom())
+	}
+	if !r.isStillHolder(m.GetTo()) {
 		return false
 	}
 	current := recovery.CompareGenerations(m.GetFrom(), r.generations[p.place]) == 0 &&
 		(m.GetHello() != nil || recovery.CompareGenerations(m.GetTo(), r.generations[r.self]) == 0)
 	if !current && m.GetBody() != nil {
-		r.sendSynced(p, &wire.ReplicaMessage{})
+		// The sender may not be the seat's holder.
+		r.sendSynced(&peer{member: from, place: p.place}, &wire.ReplicaMessage{})
 	}
 	return current
+}
+
+// isStillHolder takes a peer's word on this replica's own seat. If that has moved on, it stops or recovers, and returns false.
+func (r *Replica) isStillHolder(known *wire.Generation) bool {
+	own := r.generations[r.self]
+	if recovery.CompareHolders(known, own) > 0 {
+		if known.GetHolder() != r.cfg.ID {
+			r.depart(known, 0)
+			return false
+		}
+	} else if recovery.CompareGenerations(known, own) <= 0 {
+		return true
+	}
+	// This disk is from before a recovery of the seat, or before an epoch in which this member held it.
+	r.generations.Learn(r.self, known)
+	r.generations.Assign(r.self, r.cfg.ID, max(own.GetEpoch(), known.GetEpoch()))
+	r.beginRecovery()
+	return false
 }
 
 func (r *Replica) learn(p *peer, generation *wire.Generation) {
 	if r.generations.Learn(p.place, generation) {
 		r.disk.dirty, p.barrier, p.owed = true, position{}, false
+		r.route()
 	}
 }
 
@@ -57,8 +82,9 @@ func (r *Replica) beginRecovery() {
 	r.dropFetch()
 	r.copying = nil
 	r.generations.Begin(r.self, r.random.Uint64())
+	r.adoptEpoch()
 	r.disk.dirty = true
-	r.census = recovery.NewCensus(r.cfg.ID, r.cfg.Members, r.standing())
+	r.census = recovery.NewCensus(r.seat, r.log.seats, r.standing())
 	r.sendHellos()
 	r.copyIfProven()
 }
@@ -126,12 +152,12 @@ func (r *Replica) receiveStanding(from *peer, s *wire.Standing) {
 
 func (r *Replica) copyIfProven() {
 	if proof, ok := r.census.Proof(); ok && r.copying == nil {
-		r.beginCopy(proof)
+		r.beginCopy(r.peer(proof.Donor), proof)
 	}
 }
 
-func (r *Replica) beginCopy(proof recovery.Proof) {
-	r.copying = &copying{Copy: recovery.NewCopy(proof, r.log.last(), r.log.at(r.log.commit), r.random.Uint64())}
+func (r *Replica) beginCopy(from *peer, proof recovery.Proof) {
+	r.copying = &copying{from: from, Copy: recovery.NewCopy(proof, r.log.last(), r.log.at(r.log.commit), r.random.Uint64())}
 	r.continueCopy()
 }
 
@@ -147,7 +173,7 @@ func (r *Replica) continueCopy() {
 func (r *Replica) askDonor(wait uint64) {
 	c := r.copying
 	c.askedAt, c.wait = r.ticks, wait
-	r.send(r.peer(c.Donor), &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{Fetch: c.Request()}})
+	r.send(c.from, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{Fetch: c.Request()}})
 }
 
 // receiveFetch serves a copy. Any member does, one that is itself recovering included.
@@ -168,7 +194,7 @@ func (r *Replica) receiveFetched(p *peer, m *wire.Fetched) {
 	switch c := r.copying; {
 	case c == nil:
 		r.receiveAlignment(p, m)
-	case !c.Expects(p.id, m):
+	case p != c.from || !c.Expects(p.id, m):
 	case !c.Add(m):
 		r.abandonCopy()
 	case c.Offer != nil:
@@ -182,9 +208,10 @@ func (r *Replica) abandonCopy() {
 	donor := r.copying.Donor
 	r.copying = nil
 	r.dropFetch()
-	if r.census != nil {
+	switch {
+	case r.census != nil:
 		r.census.Forget(donor)
-	} else {
+	case r.handover.tenure == wire.Tenure_TENURE_HOLDING:
 		r.startRaft()
 	}
 }
@@ -198,7 +225,12 @@ func (r *Replica) finishCopy() {
 		r.replaceLog(nil, nil)
 	}
 	r.log.add(entriesFromWire(c.Entries))
-	r.log.term, r.log.vote = max(r.log.term, c.Term), r.cfg.ID
-	r.origin, r.census, r.copying = wire.Origin_ORIGIN_RECOVERED, nil, nil
+	r.log.term, r.log.vote = max(r.log.term, c.Term), r.seat
+	r.copying = nil
+	if r.handover.tenure == wire.Tenure_TENURE_ARRIVING {
+		r.finishCopyAhead(c)
+		return
+	}
+	r.origin, r.census = wire.Origin_ORIGIN_RECOVERED, nil
 	r.startAfterWrite()
 }

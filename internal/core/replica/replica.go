@@ -22,7 +22,10 @@ type Replica struct {
 	random  *rand.Rand
 	ticks   uint64
 
-	// peers are the other members, by rising id. self is this member's place in generations.
+	// seat is this replica's id in Raft, and seats the whole group as the latest placement has it.
+	seat  uint64
+	seats []*tampv1.Seat
+	// peers are the other seats, by rising id. self is this seat's place in generations.
 	peers       []*peer
 	self        int
 	generations recovery.Generations
@@ -36,6 +39,7 @@ type Replica struct {
 	census  *recovery.Census
 	copying *copying
 
+	handover  handover
 	election  election
 	alignment alignment
 	applier   applier
@@ -47,10 +51,12 @@ type Replica struct {
 	chores []func()
 }
 
-// peer is what a replica knows of another member.
+// peer is what a replica knows of another seat, or of a member outside the group.
 type peer struct {
-	id    uint64
-	place int
+	// id is the seat's, and member is where its messages go.
+	id, member uint64
+	place      int
+	outside    bool
 	// owed says that a Hello awaits its Standing.
 	owed bool
 	// replaying is from the peer's latest message.
@@ -80,15 +86,21 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 		cfg.SnapshotFloor = defaultSnapshotFloor
 	}
 	state := boot.State
-	r := &Replica{
-		cfg: cfg, env: env, machine: m,
-		random:      rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
-		generations: recovery.NewGenerations(len(cfg.Members), state.GetLives()),
-		origin:      state.GetOrigin(),
-		log:         memoryLog{members: cfg.Members, term: state.GetTerm(), vote: state.GetVote()},
+	var seats []uint64
+	for _, seat := range cfg.Seats {
+		seats = append(seats, seat.GetId())
 	}
-	for place, id := range slices.Sorted(slices.Values(cfg.Members)) {
-		if id == cfg.ID {
+	ordered := slices.Sorted(slices.Values(seats))
+	r := &Replica{
+		cfg: cfg, env: env, machine: m, seats: cfg.Seats,
+		random:      rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
+		generations: recovery.NewGenerations(ordered, state.GetLives()),
+		origin:      state.GetOrigin(),
+		log:         memoryLog{seats: seats, term: state.GetTerm(), vote: state.GetVote()},
+	}
+	r.seat = r.claimedSeat(cfg.ID).GetId()
+	for place, id := range ordered {
+		if id == r.seat {
 			r.self = place
 		} else {
 			r.peers = append(r.peers, &peer{id: id, place: place})
@@ -104,14 +116,31 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	if r.log.snapshot != nil {
 		m.Restore(boot.Snapshot)
 	}
-	if recovery.Intact(state, boot.Marker) {
-		r.disk.marker = boot.Marker
-		r.startAfterWrite()
+	r.route()
+	r.boot(state, boot.Marker)
+	r.SetSeats(cfg.Seats)
+	return r
+}
+
+// boot decides how far the disk can be trusted, and starts Raft, a recovery or the rest of a handover.
+func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
+	intact := recovery.Intact(state, marker)
+	if intact {
+		r.disk.marker = marker
 	} else {
-		r.origin = recovery.Origin(state, boot.Marker)
+		r.origin = recovery.Origin(state, marker)
+	}
+	switch {
+	case state.GetTenure() != wire.Tenure_TENURE_HOLDING:
+		// A group of one has nobody to ask, so it believes its disk after a reboot, as its recovery does.
+		r.resumeHandover(state, intact || len(r.peers) == 0 && marker == nil)
+	case state == nil && r.claimedSeat(r.cfg.ID).IsMoving():
+		r.bootEmptyDuringMove()
+	case intact:
+		r.startAfterWrite()
+	default:
 		r.beginRecovery()
 	}
-	return r
 }
 
 // Tick advances the timers by one TickInterval.
@@ -119,6 +148,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.ticks++
 	r.reads.now = now
 	r.tickRecovery()
+	r.tickArrival()
 	r.tickSnapshots()
 	switch {
 	case r.raft == nil:
@@ -131,8 +161,12 @@ func (r *Replica) Tick(now time.Duration) {
 
 // Receive takes a message from another member.
 func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) {
-	p := r.peer(from)
-	if p == nil || !r.admit(p, m) {
+	if m.GetFrom() == nil {
+		r.receiveFromOutside(from, m)
+		return
+	}
+	p := r.peer(m.GetFrom().GetSeat())
+	if p == nil || !r.admit(from, p, m) {
 		return
 	}
 	p.replaying = m.GetReplaying()
@@ -175,15 +209,23 @@ func (r *Replica) Flush(_ time.Duration) {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	s := Status{
-		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.election.leader,
+		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.memberIn(r.election.leader),
+		Seat: r.seat, Epoch: r.generations[r.self].GetEpoch(),
 		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
 		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0),
 	}
 	switch {
+	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
+		s.State = tampv1.ReplicaState_REPLICA_STATE_DEPARTED
+	case r.handover.tenure == wire.Tenure_TENURE_ARRIVING:
+		s.State, s.Recovery = tampv1.ReplicaState_REPLICA_STATE_ARRIVING, r.explainArrival()
 	case r.copying != nil:
-		s.Recovery = "copying the log of " + r.name(r.copying.Donor)
+		s.Recovery = "copying the log of " + r.name(r.copying.from.member)
 	case r.census != nil:
-		s.WaitingFor, s.Recovery = r.census.Missing(), r.census.Explain(r.name)
+		s.Recovery = r.census.Explain(r.nameOfHolder)
+		for _, seat := range r.census.Missing() {
+			s.WaitingFor = append(s.WaitingFor, r.memberIn(seat))
+		}
 	case r.raft == nil:
 		s.Recovery = "waiting for its own disk"
 	case r.leads():
@@ -203,6 +245,8 @@ func (r *Replica) name(member uint64) string {
 	return r.cfg.Name(member)
 }
 
+func (r *Replica) nameOfHolder(seat uint64) string { return r.name(r.memberIn(seat)) }
+
 func (r *Replica) peer(id uint64) *peer {
 	for _, p := range r.peers {
 		if p.id == id {
@@ -214,8 +258,10 @@ func (r *Replica) peer(id uint64) *peer {
 
 // address binds a message to the two generations as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
-	m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
-	return envelope{to: p.id, message: m}
+	if !p.outside {
+		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
+	}
+	return envelope{to: p.member, message: m}
 }
 
 func (r *Replica) send(p *peer, m *wire.ReplicaMessage) {

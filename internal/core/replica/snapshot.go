@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -44,7 +45,7 @@ func (r *Replica) deleteSnapshot(file uint64) {
 func (r *Replica) saveSnapshotIfDue() {
 	s, l := &r.snapshots, &r.log
 	gap := max(r.cfg.SnapshotFloor, min(l.snapshot.GetBytes()/2, maxSnapshotGap))
-	gap += gap * uint64(r.self) / uint64(2*len(r.cfg.Members))
+	gap += gap * uint64(r.self) / uint64(2*len(r.log.seats))
 	grown := l.bytesThrough(r.applier.index) - l.bytesThrough(l.snapshot.GetIndex())
 	if s.requested {
 		gap = 1
@@ -112,7 +113,7 @@ func (r *Replica) truncate() {
 			through = min(through, index)
 		}
 	}
-	for _, p := range r.peers {
+	for _, p := range slices.Concat(r.peers, r.handover.outsiders) {
 		if p.heldAt != 0 && r.ticks < p.heldAt+holdTicks {
 			keepAfter(p.held)
 		}

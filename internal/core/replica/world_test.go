@@ -11,7 +11,10 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const ms = time.Millisecond
+const (
+	ms       = time.Millisecond
+	maxNodes = 7
+)
 
 // world runs a group on a fake clock, network and disks. A broken promise panics with a violation.
 type world struct {
@@ -20,11 +23,13 @@ type world struct {
 	events events
 	serial int
 	nodes  []*node
-	floor  uint64
-	shards uint32
+	// placements holds every version so far.
+	placements [][]*tampv1.Seat
+	floor      uint64
+	shards     uint32
 
 	// The network. cut[from][to] loses everything.
-	cut             [6][6]bool
+	cut             [maxNodes + 1][maxNodes + 1]bool
 	loss, duplicate float64
 	latency         time.Duration
 	// Each message is held for up to a second with this chance.
@@ -55,10 +60,10 @@ type lineage struct {
 	count  uint64
 }
 
-type tally struct{ reads, saves, fetches, losses, powerCuts, overrides int }
+type tally struct{ reads, saves, fetches, losses, powerCuts, overrides, moves int }
 
 func (t *tally) add(u tally) {
-	*t = tally{t.reads + u.reads, t.saves + u.saves, t.fetches + u.fetches, t.losses + u.losses, t.powerCuts + u.powerCuts, t.overrides + u.overrides}
+	*t = tally{t.reads + u.reads, t.saves + u.saves, t.fetches + u.fetches, t.losses + u.losses, t.powerCuts + u.powerCuts, t.overrides + u.overrides, t.moves + u.moves}
 }
 
 type violation string
@@ -90,12 +95,13 @@ func newWorld(seed uint64, size int) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), latency: ms, snapshotTime: 20 * ms,
 		entryBytes: 8, entriesAtOnce: 1, writing: 1, reading: 0.2,
-		history: map[uint32]*lineage{}, leaders: map[uint64]uint64{},
+		history: map[uint32]*lineage{}, leaders: map[uint64]uint64{}, placements: make([][]*tampv1.Seat, 1),
 	}
 	for i := range size {
 		n := &node{world: w, id: uint64(i + 1), syncTime: 2 * ms}
 		n.disk.apply(replica.Birth())
 		w.nodes = append(w.nodes, n)
+		w.placements[0] = append(w.placements[0], &tampv1.Seat{Id: n.id, Holder: n.id})
 	}
 	return w
 }
@@ -172,7 +178,7 @@ func (w *world) isolate(n *node, outward, inward bool) {
 	}
 }
 
-func (w *world) heal() { w.cut = [6][6]bool{} }
+func (w *world) heal() { w.cut = [maxNodes + 1][maxNodes + 1]bool{} }
 
 // leader returns the node whose machine leads in the highest term, or nil.
 func (w *world) leader() *node {

@@ -20,8 +20,7 @@ func TestAShortageStopsLargeTablesFirstAndNeverAMajorityThatHasRoom(t *testing.T
 	result := catalog.ResultOf(&tampv1.CommitRequest{Token: tokens[0], Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
 	l.do(t, &wire.Command{Op: &wire.Command_Result{Result: result}})
 
-	l.cfg.Replica.Members = []uint64{1, 2, 3}
-	l.cfg.Genesis.Members = append(l.cfg.Genesis.Members, &tampv1.Member{Id: 2}, &tampv1.Member{Id: 3})
+	l.replica = newTrio()[0].replica // The leader asks it only who holds the seats.
 	large, all := &wire.Shortage{Reason: "is short", LargeTableFiles: 1}, &wire.Shortage{Reason: "is short"}
 	for _, c := range []struct {
 		shortages []*wire.Shortage // Of the members that are up.

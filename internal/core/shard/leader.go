@@ -69,9 +69,7 @@ func newLeader(s *Shard, term uint64) *leader {
 		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, tickedAt: s.now,
 		pending: map[requestID]struct{}{},
 	}
-	for _, m := range s.cfg.Genesis.GetMembers() {
-		l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: s.now - timing.Report})
-	}
+	l.linkDoors()
 	return l
 }
 

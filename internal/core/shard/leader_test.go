@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -36,7 +37,7 @@ func (l *lone) Report(_ uint64, r *wire.Report) {
 func newLone(t *testing.T, leases int) (*lone, []*tampv1.Token) {
 	l := &lone{outcomes: map[uint64]*wire.Outcome{}}
 	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Settings: &tampv1.Settings{LeaseMs: 1000}}
-	l.Shard = New(0, Config{Genesis: genesis, Replica: replica.Config{ID: 1, Members: []uint64{1}, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
+	l.Shard = New(0, Config{Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: 1, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
 	for l.leader == nil {
 		l.sync(replica.TickInterval)
 	}

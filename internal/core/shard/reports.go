@@ -33,6 +33,17 @@ type doorLink struct {
 	reports    uint64 // The latest number. One is skipped to tell the door of a loss.
 }
 
+// linkDoors keeps a link to the door of each member of the placement.
+func (l *leader) linkDoors() {
+	placement := l.cfg.Placement
+	l.doors = slices.DeleteFunc(l.doors, func(link *doorLink) bool { return placement.Member(link.member).IsRemoved() })
+	for _, m := range placement.Current() {
+		if !slices.ContainsFunc(l.doors, func(link *doorLink) bool { return link.member == m.GetId() }) {
+			l.doors = append(l.doors, &doorLink{member: m.GetId(), reportedAt: l.now - timing.Report})
+		}
+	}
+}
+
 // accept returns the link of a Forward that is in order, or nil.
 func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	i := slices.IndexFunc(l.doors, func(link *doorLink) bool { return link.member == from })

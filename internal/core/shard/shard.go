@@ -18,11 +18,13 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Config is fixed for one boot.
+// Config is fixed for one boot, apart from the placement.
 type Config struct {
 	Genesis *tampv1.Genesis
-	Shard   uint32
-	Replica replica.Config
+	// Placement gives the member a seat in this shard. New takes the replica's Seats from it.
+	Placement *tampv1.Placement
+	Shard     uint32
+	Replica   replica.Config
 }
 
 // Env is the outside world. No call blocks or calls back.
@@ -52,10 +54,19 @@ type Shard struct {
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now}
 	machine{s}.Restore(nil)
-	cfg.Replica.Shards = cfg.Genesis.GetShards()
+	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
 	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
 	return s
+}
+
+// SetPlacement takes a newer placement, in which the member is still a claimant of the same seat.
+func (s *Shard) SetPlacement(placement *tampv1.Placement) {
+	s.cfg.Placement = placement
+	s.replica.SetSeats(placement.GetShards()[s.cfg.Shard].GetSeats())
+	if s.leader != nil {
+		s.leader.linkDoors()
+	}
 }
 
 // Replica returns the part that takes events from peers and from the disk.
@@ -133,7 +144,7 @@ func (s *Shard) propose() {
 func (s *Shard) Status() *tampv1.ShardStatus {
 	r := s.replica.Status()
 	status := &tampv1.ShardStatus{
-		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied,
+		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied, Seat: r.Seat, SeatEpoch: r.Epoch,
 		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots,
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}

@@ -20,13 +20,13 @@ func (l *leader) shortage(files uint64) string {
 	if !slices.ContainsFunc(l.doors, isShort) {
 		return ""
 	}
-	replicas := l.cfg.Replica.Members
+	replicas := l.replica.Holders()
 	reason, withRoom := "", 0
-	for i, link := range l.doors {
+	for _, link := range l.doors {
 		switch {
 		case !slices.Contains(replicas, link.member) || l.now-link.heardAt >= timing.DoorSilence:
 		case isShort(link):
-			reason = l.cfg.Genesis.GetMembers()[i].GetName() + " " + link.shortage.GetReason()
+			reason = l.cfg.Placement.Name(link.member) + " " + link.shortage.GetReason()
 		default:
 			withRoom++
 		}

@@ -30,6 +30,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.Identity.placement",
 	// These matter only above level 1.
 	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
+	"tamp.wire.Identity.placement", "tamp.wire.CatalogHeader.placement", "tamp.wire.Command.place", "tamp.wire.Generation.epoch",
+	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

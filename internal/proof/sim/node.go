@@ -135,8 +135,8 @@ func (w *world) boot(n *node) {
 
 func (s *server) startHost(g *group, d *disk) *host {
 	h := &host{server: s, group: g, disk: d}
-	config := shard.Config{Genesis: s.plan.genesis, Shard: g.id, Replica: replica.Config{
-		ID: s.node.id, Members: g.members, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
+	config := shard.Config{Genesis: s.plan.genesis, Placement: placement.Initial(s.plan.genesis), Shard: g.id, Replica: replica.Config{
+		ID: s.node.id, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
 	}}
 	h.shard = shard.New(s.clock(), config, h.load(), h)
 	h.loop.advance = func() {

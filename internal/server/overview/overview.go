@@ -135,7 +135,7 @@ func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
 	for _, shard := range shards {
 		for f, v := range shard.ProtoReflect().Range {
 			switch {
-			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
+			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index", "seat", "seat_epoch"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
 			case f.Kind() == protoreflect.Uint64Kind:
 				sum.Set(f, protoreflect.ValueOfUint64(sum.Get(f).Uint()+v.Uint()))
 			case f.Kind() == protoreflect.DoubleKind:

@@ -29,6 +29,10 @@ const (
 	ReplicaState_REPLICA_STATE_FOLLOWER    ReplicaState = 2
 	ReplicaState_REPLICA_STATE_CANDIDATE   ReplicaState = 3
 	ReplicaState_REPLICA_STATE_LEADER      ReplicaState = 4
+	// It is being copied from the member whose seat it will take.
+	ReplicaState_REPLICA_STATE_ARRIVING ReplicaState = 5
+	// It has given up its seat, and is deleted once the move is recorded as over.
+	ReplicaState_REPLICA_STATE_DEPARTED ReplicaState = 6
 )
 
 // Enum value maps for ReplicaState.
@@ -39,6 +43,8 @@ var (
 		2: "REPLICA_STATE_FOLLOWER",
 		3: "REPLICA_STATE_CANDIDATE",
 		4: "REPLICA_STATE_LEADER",
+		5: "REPLICA_STATE_ARRIVING",
+		6: "REPLICA_STATE_DEPARTED",
 	}
 	ReplicaState_value = map[string]int32{
 		"REPLICA_STATE_UNSPECIFIED": 0,
@@ -46,6 +52,8 @@ var (
 		"REPLICA_STATE_FOLLOWER":    2,
 		"REPLICA_STATE_CANDIDATE":   3,
 		"REPLICA_STATE_LEADER":      4,
+		"REPLICA_STATE_ARRIVING":    5,
+		"REPLICA_STATE_DEPARTED":    6,
 	}
 )
 
@@ -642,7 +650,10 @@ type ShardStatus struct {
 	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
 	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	// The level in force, which says what the shard may log and store. 0 while the replica loads.
-	Level         uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
+	// The replica's seat, and the latest epoch in which it knows the seat to have been held.
+	Seat          uint64 `protobuf:"varint,140,opt,name=seat,proto3" json:"seat,omitempty"`
+	SeatEpoch     uint64 `protobuf:"varint,141,opt,name=seat_epoch,json=seatEpoch,proto3" json:"seat_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1087,20 @@ func (x *ShardStatus) GetLevel() uint32 {
 	return 0
 }
 
+func (x *ShardStatus) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetSeatEpoch() uint64 {
+	if x != nil {
+		return x.SeatEpoch
+	}
+	return 0
+}
+
 type ReadyWork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -1234,6 +1259,10 @@ type NodeStatus struct {
 	Balancer *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	// The newest that this node knows. Unset before init.
 	Placement *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The replicas that are arriving or have departed. They are not among the shards.
+	Moving []*ShardStatus `protobuf:"bytes,141,rep,name=moving,proto3" json:"moving,omitempty"`
+	// As given to this process.
+	Zone string `protobuf:"bytes,142,opt,name=zone,proto3" json:"zone,omitempty"`
 	// True while this node's door rations new ingests, because their leaders are short of CPU.
 	Rationing bool `protobuf:"varint,180,opt,name=rationing,proto3" json:"rationing,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
@@ -1446,6 +1475,20 @@ func (x *NodeStatus) GetPlacement() *Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMoving() []*ShardStatus {
+	if x != nil {
+		return x.Moving
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetRationing() bool {
@@ -2240,7 +2283,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
-	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xee\x0f\n" +
+	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xa3\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2306,7 +2349,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x125\n" +
 	"\vcheckpoints\x18< \x03(\v2\x13.tamp.v1.CheckpointR\vcheckpoints\x12\x1a\n" +
 	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\"M\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
+	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
+	"\n" +
+	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpoch\"M\n" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
@@ -2314,7 +2360,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9f\b\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe3\b\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2345,7 +2391,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"knownLevel\x12\"\n" +
 	"\fstored_level\x18\x98\x01 \x01(\rR\vstoredLevel\x124\n" +
 	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x1d\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12-\n" +
+	"\x06moving\x18\x8d\x01 \x03(\v2\x14.tamp.v1.ShardStatusR\x06moving\x12\x13\n" +
+	"\x04zone\x18\x8e\x01 \x01(\tR\x04zone\x12\x1d\n" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
 	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
@@ -2412,13 +2460,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12+\n" +
 	"\x06status\x18\x04 \x01(\v2\x13.tamp.v1.NodeStatusR\x06status\x12\x1b\n" +
-	"\tstop_risk\x18\x05 \x01(\tR\bstopRisk*\x9e\x01\n" +
+	"\tstop_risk\x18\x05 \x01(\tR\bstopRisk*\xd6\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1a\n" +
 	"\x16REPLICA_STATE_FOLLOWER\x10\x02\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
-	"\x14REPLICA_STATE_LEADER\x10\x04*\xfd\x02\n" +
+	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
+	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xfd\x02\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -2490,31 +2540,32 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	10, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
 	20, // 13: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
 	21, // 14: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	13, // 15: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	22, // 16: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 17: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 18: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 19: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 20: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	22, // 21: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 22: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 23: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 24: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 25: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	21, // 26: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 27: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 28: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 29: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	22, // 30: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	19, // 31: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	14, // 32: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	20, // 33: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	9,  // 34: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 15: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	13, // 16: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	22, // 17: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 18: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 19: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 20: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 21: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	22, // 22: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 23: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 24: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 25: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 26: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	21, // 27: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 28: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 29: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 30: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	22, // 31: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	19, // 32: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 33: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	20, // 34: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	9,  // 35: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }

@@ -19,6 +19,16 @@ func (p *Placement) Member(id uint64) *Member {
 	return p.Members[id-1]
 }
 
+// Named returns the latest member to have had a name, or nil.
+func (p *Placement) Named(name string) *Member {
+	for _, m := range slices.Backward(p.GetMembers()) {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
 // Name returns a member's name, or a stand-in if this placement is too old to know it.
 func (p *Placement) Name(id uint64) string {
 	if m := p.Member(id); m != nil {
