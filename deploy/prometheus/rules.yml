@@ -103,3 +103,15 @@ groups:
         expr: (tamp_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days.", runbook: "runbook.md#a-certificate-expires"}
+
+      - alert: TampBalancerIsPaused
+        expr: max by (job) (tamp_balancer_paused) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "The balancer has been paused for hours.", runbook: "runbook.md#the-balancer"}
+
+      - alert: TampNodeIsSlow
+        expr: tamp_balancer_weight < 0.8
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is short of CPU, and leads fewer shards.", runbook: "runbook.md#the-balancer"}

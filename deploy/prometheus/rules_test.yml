@@ -64,3 +64,50 @@ tests:
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}
           - {labels: '{alertname="TampRetentionHasStalled"}', value: 1}
+
+  - name: memory warns sooner than disk, and only if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'tamp_resource_limit_bytes{job="tamp",instance="n1",resource="memory"}', values: 100x60}
+      - {series: 'tamp_resource_used_bytes{job="tamp",instance="n1",resource="memory"}', values: 80x60}
+      - {series: 'tamp_resource_limit_bytes{job="tamp",instance="n1",resource="disk"}', values: 100x60}
+      - {series: 'tamp_resource_used_bytes{job="tamp",instance="n1",resource="disk"}', values: 80x30 95x29}
+      - {series: 'tamp_resource_limit_bytes{job="tamp",instance="n2",resource="memory"}', values: 100x60}
+      - {series: 'tamp_resource_used_bytes{job="tamp",instance="n2",resource="memory"}', values: 10x14 95x5 10x40}
+    promql_expr_test:
+      - expr: count by (instance, resource) (ALERTS{alertname="TampRunsShort",alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="n1",resource="memory"}', value: 1}
+      - expr: count by (instance, resource) (ALERTS{alertname="TampRunsShort",alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{instance="n1",resource="memory"}', value: 1}
+          - {labels: '{instance="n1",resource="disk"}', value: 1}
+
+  - name: a certificate warns 30 days ahead, and a cluster without one never
+    interval: 1m
+    input_series:
+      # 30 days and 10 minutes, and a year.
+      - {series: 'tamp_certificate_expiry_timestamp_seconds{job="tamp",instance="n1"}', values: 2592600x20}
+      - {series: 'tamp_certificate_expiry_timestamp_seconds{job="tamp",instance="n2"}', values: 31536000x20}
+      - {series: 'tamp_certificate_expiry_timestamp_seconds{job="tamp-plain",instance="n1"}', values: 0x20}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname, job, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TampCertificateExpires",job="tamp",instance="n1"}', value: 1}
+
+  - name: a short pause of the balancer and a slow spell are quiet, and long ones are not
+    interval: 1m
+    input_series:
+      - {series: 'tamp_balancer_paused{job="tamp",instance="n1"}', values: 1x400}
+      - {series: 'tamp_balancer_weight{job="tamp",instance="n1"}', values: 0.3x10 1x60 0.5x330}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 390m
+        exp_samples:
+          - {labels: '{alertname="TampBalancerIsPaused"}', value: 1}
+          - {labels: '{alertname="TampNodeIsSlow"}', value: 1}

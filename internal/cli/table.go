@@ -220,6 +220,10 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("rule", mergeRule(t))
 	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
 	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
+	if t.IngestedBytes > 0 {
+		amplification := 1 + float64(t.MergedBytes)/float64(t.IngestedBytes)
+		g.row("written", fmt.Sprintf("%v by writers and %v by merges, an amplification of %.1f", byteSize(t.IngestedBytes), byteSize(t.MergedBytes), amplification))
+	}
 	if t.OverlaidRows > 0 {
 		g.row("dead-rows", "at most "+count(t.OverlaidRows))
 	}

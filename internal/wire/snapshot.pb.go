@@ -543,6 +543,8 @@ func (x *Totals) GetMergedBytes() uint64 {
 // Followed by the table's pages and an empty string, then by its garbage records and an empty string.
 type TableHeader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
+	IngestedBytes  uint64                 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
+	MergedBytes    uint64                 `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
 	Spec           *v1.TableSpec          `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LastPosition   uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
@@ -605,6 +607,20 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
 	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TableHeader) GetIngestedBytes() uint64 {
+	if x != nil {
+		return x.IngestedBytes
+	}
+	return 0
+}
+
+func (x *TableHeader) GetMergedBytes() uint64 {
+	if x != nil {
+		return x.MergedBytes
+	}
+	return 0
 }
 
 func (x *TableHeader) GetSpec() *v1.TableSpec {
@@ -1786,8 +1802,10 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xb6\x06\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x82\a\n" +
 	"\vTableHeader\x12&\n" +
+	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
+	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x18\n" +

@@ -520,6 +520,20 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.IngestedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IngestedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LowestWindow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.LowestWindow)<<1)^uint64((m.LowestWindow>>63))))
 		i--
@@ -1920,6 +1934,12 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.LowestWindow != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.LowestWindow))
+	}
+	if m.IngestedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IngestedBytes))
+	}
+	if m.MergedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4121,6 +4141,44 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.LowestWindow = int64(v)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IngestedBytes", wireType)
+			}
+			m.IngestedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IngestedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedBytes", wireType)
+			}
+			m.MergedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,6 +74,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	c.totals.CommittedJobs++
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
+	t.mergedBytes += out.bytes
 	return nil
 }
 

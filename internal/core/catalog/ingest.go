@@ -108,6 +108,7 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	total.overlaidRows += overlaidRows
 	c.setSize(t, total, t.pairs+pairs)
 	c.totals.IngestedBytes += run.Bytes
+	t.ingestedBytes += run.Bytes
 	t.history.record(t, at.Span())
 	c.observer.Ingested(t, at, run.Bytes, facts)
 }

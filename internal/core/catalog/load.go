@@ -103,7 +103,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	for data := r.item(); len(data) > 0; data = r.item() {
 		t.runs.Load(r.upgradePage(c, t, string(data)))
 	}
-	t.lowestWindow = h.GetLowestWindow()
+	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
 	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {
 		return err

@@ -59,6 +59,9 @@ type tableState struct {
 	kept      []keptRuns // Images share it, so it is only appended to or replaced.
 	keptBytes uint64
 
+	// What writers and merges have committed, ever.
+	ingestedBytes, mergedBytes uint64
+
 	size   size
 	marked markedRuns
 	// The backlog, as a pairCounter counts it.
@@ -171,6 +174,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
 		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.bytes, BackupBytes: t.keptBytes,
+		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes,
 		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
 		Importing:          t.importing, UnneededFiles: t.unneeded.files,

@@ -49,6 +49,9 @@ type run struct {
 	overridden, storeWasLost atomic.Bool
 	workers, writers         []*local.Process
 
+	// nodeEpisode is held while nodes are being broken or upgraded.
+	nodeEpisode sync.Mutex
+
 	log   io.Writer
 	mu    sync.Mutex
 	facts facts
@@ -237,6 +240,12 @@ func (r *run) load(ctx context.Context) error {
 	defer stop()
 	group.Go(func() error { return r.read(loading) })
 	tracks := r.tracks()
+	if r.nextRelease != "" {
+		tracks = append(tracks, r.rollUpgrade)
+	}
+	if r.nextRelease != "" || r.triesNextLevel {
+		tracks = append(tracks, r.tryNextLevel)
+	}
 	for _, t := range r.sideTables {
 		tracks = append(tracks, t.work)
 	}

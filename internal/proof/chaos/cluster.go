@@ -44,11 +44,13 @@ type cluster struct {
 	// snapshots has the last count of each replica, which starts again with its process.
 	snapshots      map[[2]uint64]uint64
 	totalSnapshots uint64
+	// handovers has the last count of each process, by its member and the time that it started.
+	handovers map[[2]uint64]uint64
 }
 
 // openCluster returns a cluster to close even if it fails.
 func openCluster(ctx context.Context, cfg config, history *recorder) (c *cluster, err error) {
-	c = &cluster{root: cfg.login, snapshots: map[[2]uint64]uint64{}}
+	c = &cluster{root: cfg.login, snapshots: map[[2]uint64]uint64{}, handovers: map[[2]uint64]uint64{}}
 	if cfg.external() {
 		err = c.attach(cfg)
 	} else {
@@ -151,6 +153,7 @@ func (c *cluster) whole(ctx context.Context) ([]*tampv1.NodeStatus, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, status := range statuses {
+		c.handovers[[2]uint64{status.GetId(), status.GetStartedUnixMs()}] = status.GetBalancer().GetHandovers()
 		for _, shard := range status.GetShards() {
 			replica, count := [2]uint64{status.GetId(), uint64(shard.GetShard())}, shard.GetSnapshots()
 			c.totalSnapshots += count - min(c.snapshots[replica], count)

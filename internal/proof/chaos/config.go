@@ -39,12 +39,15 @@ type config struct {
 	lease, deleteDelay      time.Duration
 
 	addresses, periods, judge string
+
+	nextRelease    string
+	triesNextLevel bool
 }
 
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "tls"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "next-release", "tls"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -71,6 +74,8 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.nodes, "nodes", 3, "coordinators to start")
 	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
+	f.StringVar(&c.nextRelease, "next-release", "", "`file` of tamp, built with -tags nextlevel: roll the nodes to it and back, and then finish the upgrade")
+	f.BoolVar(&c.triesNextLevel, "try-next-level", false, "keep making the call that only that build knows, while a running cluster is upgraded from outside")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
 	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")

@@ -109,6 +109,8 @@ func (r *run) strike(f fault, v victim) (b blow, err error) {
 
 // breakNodes is one episode: overlapping faults on different nodes, then their ends, then recovery.
 func (r *run) breakNodes(ctx context.Context, d *deck) error {
+	r.nodeEpisode.Lock()
+	defer r.nodeEpisode.Unlock()
 	statuses, err := r.cluster.awaitWhole(ctx)
 	if err != nil {
 		return err

@@ -33,6 +33,8 @@ type facts struct {
 	// Drained and Collected are 0 if that never happened.
 	Began, Ended, Drained, Collected time.Duration
 	Snapshots                        uint64
+	BalancerMoves                    int
+	Upgrade                          upgradeDrill
 	RestoredTables                   int
 	Findings                         []check.Violation
 	Holdups                          holdups
@@ -64,6 +66,7 @@ type report struct {
 	Acknowledged int            `json:"acknowledged"`
 	figures
 	Snapshots       uint64  `json:"snapshots"`
+	BalancerMoves   int     `json:"balancer_moves"`
 	RestoredTables  int     `json:"restored_tables"`
 	DrainedAfterS   float64 `json:"drained_after_s"`
 	CollectedAfterS float64 `json:"collected_after_s"`
@@ -91,7 +94,7 @@ func judge(c config) (*report, error) {
 	}
 	r := &report{
 		Seed: f.Seed, Nodes: f.Nodes, Shards: f.Shards, Replicas: f.Replicas, Rate: f.Rate, FanIn: f.FanIn,
-		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, RestoredTables: f.RestoredTables, Usage: f.Usage, FaultsByKind: map[string]int{},
+		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, BalancerMoves: f.BalancerMoves, RestoredTables: f.RestoredTables, Usage: f.Usage, FaultsByKind: map[string]int{},
 		DrainedAfterS: seconds(max(f.Drained-f.Ended, 0)), CollectedAfterS: seconds(max(f.Collected-f.Ended, 0)),
 		TimeBounds: !c.safetyOnly && (!f.External || c.periods != ""),
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),
@@ -127,6 +130,7 @@ func judge(c config) (*report, error) {
 	r.Details = append(r.Details, f.Findings...)
 	r.Details = append(r.Details, seen.lateRevocations(f.Credentials, r.TimeBounds)...)
 	r.Checked["revocations"], r.Checked["denials"] = f.Credentials.Revocations, f.Credentials.Denials
+	r.Checked["refusals of the next level"], r.Checked["calls of the next level"] = f.Upgrade.Refused, f.Upgrade.Applied
 	r.Checked["Python appends"], r.Checked["Python snapshots"] = f.Python.Appended, f.Python.Snapshots
 	maps.DeleteFunc(r.Checked, func(_ string, count int) bool { return count == 0 })
 	if r.TimeBounds {

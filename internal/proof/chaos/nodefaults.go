@@ -36,6 +36,7 @@ var nodeFaults = []fault{
 	// The requests arrive when the cut ends, long after their clients sent them elsewhere.
 	{kind: "delay-requests", effect: failover, inject: cut(func(v victim, n *links.Network) { n.Cut(v.cluster.clients(), v.node) })},
 	{kind: "slow-disk", effect: failover, inject: victim.slowDisk},
+	{kind: "slow-node", effect: failover, inject: victim.slowNode},
 	{kind: "wipe-disk", effect: failover, losesState: true, inject: victim.wipeDisk},
 	{kind: "old-disk", effect: failover, losesState: true, inject: victim.oldDisk},
 	{kind: "damage-disk", effect: failover, losesState: true, inject: victim.damageDisk},
@@ -107,6 +108,21 @@ func onEveryNode(inject injection) injection {
 func (v victim) slowDisk() (func() error, error) {
 	delay := between(v.random, 100*time.Millisecond, time.Second)
 	return func() error { return local.SetSyncDelay(0, v.process) }, local.SetSyncDelay(delay, v.process)
+}
+
+// slowNode lets a node run half of the time, for long enough that the balancer takes its leaders away.
+func (v victim) slowNode() (func() error, error) {
+	const slice, lasts = 30 * time.Millisecond, 7 * time.Second
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(slice) {
+			v.process.Pause()
+			time.Sleep(slice)
+			v.process.Resume()
+		}
+	}()
+	return func() error { <-done; return nil }, nil
 }
 
 // reboot loses the sync marker, and keeps the disk.

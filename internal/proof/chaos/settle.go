@@ -54,7 +54,12 @@ func (r *run) plantDecoys(ctx context.Context, table string) error {
 
 // settle demands a whole cluster, a drained backlog, every row, and a store with exactly the live files.
 func (r *run) settle(ctx context.Context) error {
-	defer func() { r.facts.Snapshots = r.cluster.totalSnapshots }()
+	defer func() {
+		r.facts.Snapshots = r.cluster.totalSnapshots
+		for _, count := range r.cluster.handovers {
+			r.facts.BalancerMoves += int(count)
+		}
+	}()
 	r.sayf("the load and the faults are over")
 	if _, err := r.cluster.awaitWhole(ctx); err != nil {
 		return err

@@ -21,10 +21,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestAnyMemberShowsAnIncidentAfterwards(t *testing.T) {
-	t.Parallel()
+// startRestartable starts three members, and returns what starts each again.
+func startRestartable(t *testing.T, shards uint32) ([]*servertest.Node, []server.Config) {
+	t.Helper()
 	nodes, configs := make([]*servertest.Node, 3), make([]server.Config, 3)
-	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 3}
+	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: shards, Replicas: 3}
 	for i := range nodes {
 		configs[i].Node = node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir()}
 		nodes[i] = servertest.Run(t, configs[i])
@@ -35,6 +36,12 @@ func TestAnyMemberShowsAnIncidentAfterwards(t *testing.T) {
 		_, err := servertest.Dial(t, n.Address).Init(t.Context(), &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1)})
 		check(t, err)
 	}
+	return nodes, configs
+}
+
+func TestAnyMemberShowsAnIncidentAfterwards(t *testing.T) {
+	t.Parallel()
+	nodes, configs := startRestartable(t, 1)
 	b := newBrowser(t)
 	b.open("http://" + nodes[0].Address)
 	b.await("#plots .reading", "0 runs")
@@ -190,4 +197,50 @@ func TestThePageShowsBytesAndEachTablesShareOfTheWorkers(t *testing.T) {
 	b.act("#worst a", "click", object{})
 	b.await("#table", "Of all slots60%Weight1", "12 MiB")
 	b.wantClean()
+}
+
+func TestThePageShowsEachTablesAmplification(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	create(t, n, "merged", "f")
+	create(t, n, "fresh", "other")
+	ingest(t, n, "merged", 0, 1<<20, 1<<20, 1<<20, 1<<20)
+	ingest(t, n, "fresh", 0, 4<<20)
+	lease, err := poll(t.Context(), n, "f")
+	check(t, err)
+	output := &tampv1.File{Path: lease.Prefix + "out", Bytes: 2 << 20, Rows: 4, MinKey: []byte("a"), MaxKey: []byte("z")}
+	verdict, err := n.Commit(t.Context(), &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}})
+	if verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+		t.Fatal(verdict, err)
+	}
+
+	b := newBrowser(t)
+	b.open("http://" + n.Address)
+	b.await("#totals", "Write amplification1.3×")
+	b.act("#search", "value", object{"text": "fresh"})
+	b.await("#found tbody", "4 MiB1×")
+	b.open("http://" + n.Address + "/#table=merged")
+	b.await("#table", "Ingested4 MiBWrite amplification1.5×")
+	b.wantClean()
+}
+
+func TestThePageSaysWhatTheBalancerDoesAndWhy(t *testing.T) {
+	t.Parallel()
+	nodes, configs := startRestartable(t, 6)
+	pause := func(paused bool) {
+		_, err := servertest.Dial(t, nodes[0].Address).Configure(t.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{BalancerPaused: &paused}})
+		check(t, err)
+	}
+	b := newBrowser(t)
+	b.open("http://" + nodes[0].Address)
+	b.await("#balancer tbody", "n1", "n2", "n3")
+	pause(true)
+	b.await("#balancer .heading", "paused")
+	b.await("#alerts", "The balancer is paused")
+
+	nodes[2].Stop()
+	servertest.Run(t, configs[2])
+	b.await("#balancer tbody tr:last-child", "n30")
+	pause(false)
+	b.await("#balancer", "leads more shards than n3")
+	b.screenshot("balancer")
 }

@@ -383,7 +383,10 @@ type Table struct {
 	GarbageBytes uint64 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	BackupBytes  uint64 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
 	// Those of jobs that hold a worker's slot. Set only in a status, and in a search for tables.
-	RunningJobs   uint64 `protobuf:"varint,120,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
+	RunningJobs uint64 `protobuf:"varint,120,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
+	// The bytes that writers and merges have committed, since the table was made or came from the first release.
+	IngestedBytes uint64 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
+	MergedBytes   uint64 `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +592,20 @@ func (x *Table) GetBackupBytes() uint64 {
 func (x *Table) GetRunningJobs() uint64 {
 	if x != nil {
 		return x.RunningJobs
+	}
+	return 0
+}
+
+func (x *Table) GetIngestedBytes() uint64 {
+	if x != nil {
+		return x.IngestedBytes
+	}
+	return 0
+}
+
+func (x *Table) GetMergedBytes() uint64 {
+	if x != nil {
+		return x.MergedBytes
 	}
 	return 0
 }
@@ -1258,7 +1275,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xb0\x06\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xfc\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1286,7 +1303,9 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
 	"\rgarbage_bytes\x18H \x01(\x04R\fgarbageBytes\x12!\n" +
 	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\x12!\n" +
-	"\frunning_jobs\x18x \x01(\x04R\vrunningJobs\"|\n" +
+	"\frunning_jobs\x18x \x01(\x04R\vrunningJobs\x12&\n" +
+	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
+	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

@@ -216,6 +216,20 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.IngestedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IngestedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.RunningJobs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningJobs))
 		i--
@@ -1082,6 +1096,12 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.RunningJobs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningJobs))
+	}
+	if m.IngestedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IngestedBytes))
+	}
+	if m.MergedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2297,6 +2317,44 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunningJobs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IngestedBytes", wireType)
+			}
+			m.IngestedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IngestedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedBytes", wireType)
+			}
+			m.MergedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,8 +1,9 @@
 import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } from "./dom.js";
-import { bytes, clock, count, plural, rate, seconds, share, word } from "./units.js";
+import { amplification, bytes, clock, count, plural, rate, seconds, share, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
 const SHARDS_NAMED = 4;
+const MOVES_SHOWN = 5;
 
 export function summary({ id, genesis, members, ready, warnings, tables }) {
   const up = members.filter((member) => member.status).length;
@@ -49,9 +50,9 @@ function replicas({ status, error }, shards) {
   }), status.unfit !== "" && h("p", { class: "dim" }, status.unfit));
 }
 
-export function members({ members, shards }) {
+export function members({ members, shards, upgrade }) {
   const state = ({ status }) => (!status ? badge("bad", "down") : status.unfit ? badge("warn", "unfit") : badge("good", "up", status.build));
-  return [heading("Members"), grid(members, [
+  return [heading("Members", upgrade !== "" && ["Upgrade: ", upgrade]), grid(members, [
     ["Name", (m) => name(m.name)],
     ["", state],
     ["Address", (m) => dim(name(m.address))],
@@ -59,6 +60,29 @@ export function members({ members, shards }) {
     ["Heap", (m) => m.status && bytes(m.status.live_heap_bytes), "number"],
     ["May stop", (m) => m.status && (m.stop_risk ? badge("warn", "no", m.stop_risk) : "yes")],
   ])];
+}
+
+export function balancer({ balancer: { summary, paused, members, moves } }) {
+  const most = Math.max(...members.map((m) => m.commands_per_second));
+  return [
+    heading("Balancer", paused ? badge("warn", summary) : summary),
+    grid(members, [
+      ["Member", (m) => name(m.name)],
+      ["Leads", (m) => count(m.leads), "number"],
+      ["Commands/s", (m) => rate(m.commands_per_second), "number"],
+      ["", (m) => meter(m.commands_per_second, most)],
+      ["CPU wait", (m) => seconds(m.cpu_wait_ms / 1000), "number"],
+      ["Weight", (m) => share(m.weight, 1), "number"],
+      ["May take more", (m) => (m.excluded ? prose(`no, it ${m.excluded}`) : "yes"), "wide"],
+    ], "No member has reported its load."),
+    moves.length > 0 && grid(moves.slice(-MOVES_SHOWN).toReversed(), [
+      ["Moved", (m) => `${seconds(Math.max(1, Math.round(m.age_ms / 1000)))} ago`],
+      ["Shard", (m) => m.shard, "number"],
+      ["From", (m) => name(m.from)],
+      ["To", (m) => name(m.to)],
+      ["Because", (m) => prose(m.reason), "wide"],
+    ]),
+  ];
 }
 
 export function workers({ workers, worker_count, slots, idle_slots }) {
@@ -89,7 +113,7 @@ export function totals({ totals: t, shards }) {
     "Jobs committed": count(t.committed_jobs),
     Ingested: bytes(t.ingested_bytes),
     "Written by merges": bytes(t.merged_bytes),
-    "Write amplification": t.ingested_bytes > 0 ? `${rate(1 + t.merged_bytes / t.ingested_bytes)}×` : "–",
+    "Write amplification": amplification(t),
     "Garbage files": count(t.garbage_files),
     "Garbage size": bytes(t.garbage_bytes),
     "Kept for backups": bytes(t.backup_bytes),
@@ -111,6 +135,7 @@ export function tables(list, slots, ifEmpty) {
     ["Of all slots", (t) => share(t.running_jobs, slots), "number"],
     ["Files", (t) => count(t.files), "number"],
     ["Size", (t) => bytes(t.bytes), "number"],
+    ["Amplification", amplification, "number"],
   ], ifEmpty);
 }
 

@@ -1,5 +1,5 @@
 import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "./dom.js";
-import { bytes, count, plural, seconds, share, word } from "./units.js";
+import { amplification, bytes, count, plural, seconds, share, word } from "./units.js";
 
 const ROW_PX = 640;
 
@@ -19,6 +19,8 @@ const describe = (table, slots) => facts({
   Files: count(table.files),
   Rows: count(table.rows),
   Size: bytes(table.bytes),
+  Ingested: bytes(table.ingested_bytes),
+  "Write amplification": amplification(table),
   "Dead rows, at most": count(table.overlaid_rows),
   "Garbage files": count(table.garbage_files),
   "Garbage size": bytes(table.garbage_bytes),

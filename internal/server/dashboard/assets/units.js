@@ -17,6 +17,8 @@ export const bytes = (n) => scaled(n, byteUnits);
 export const seconds = (n) => scaled(n, [[1e-3, "ms"], [1, "s"], [60, "min"], [3600, "h"], [86400, "d"]]);
 // Two readings are of different moments, so a part can seem larger than its whole.
 export const share = (part, total) => `${count((100 * part) / Math.max(1, part, total))}%`;
+// Of a table or of the totals: all the bytes that were committed, over those of writers alone.
+export const amplification = (t) => (t.ingested_bytes > 0 ? `${rate(1 + t.merged_bytes / t.ingested_bytes)}×` : "–");
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 // "JOB_STATE_RUNNING" gives "running".
