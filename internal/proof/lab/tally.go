@@ -9,8 +9,9 @@ import (
 // A tally holds the figures of one timed part. It is safe for concurrent use.
 type tally struct {
 	commit, start, list, ingest histogram
-	// window holds the commits since the last point of the time series.
-	window atomic.Pointer[histogram]
+	// window holds the commits since the last point of the time series, and slowestStart the longest that one of those jobs waited.
+	window       atomic.Pointer[histogram]
+	slowestStart atomic.Int64
 
 	// These are Unix times in nanoseconds.
 	began, lastIngest, lastAnswer atomic.Int64
@@ -58,7 +59,9 @@ func (b *bench) settle(a attempt) {
 	}
 	b.table(int(a.Table)).remove(a.Removed)
 	if a.Due != 0 {
-		t.start.add(time.Duration(a.Granted - max(a.Due, t.began.Load())))
+		waited := a.Granted - max(a.Due, t.began.Load())
+		t.start.add(time.Duration(waited))
+		raise(&t.slowestStart, waited)
 	}
 	if a.Number > 1 {
 		t.regranted.Add(1)

@@ -136,6 +136,7 @@ type point struct {
 	Results      uint64  `json:"results"`
 	CommitP99    float64 `json:"commit_p99_ms"`
 	CommitMax    float64 `json:"commit_max_ms"`
+	StartMax     float64 `json:"start_max_ms"`
 	LiveHeapMiB  uint64  `json:"live_heap_mib"`
 	PeakRSSMiB   uint64  `json:"peak_rss_mib"`
 	DiskMiB      uint64  `json:"disk_mib,omitempty"`
@@ -154,13 +155,14 @@ func (b *bench) sample(ctx context.Context, over <-chan struct{}, began time.Tim
 			last = true
 		}
 		commits, at := b.tally.window.Swap(&histogram{}), time.Since(began)
+		slowestStart := time.Duration(b.tally.slowestStart.Swap(0))
 		// A node that is down on purpose must not hold up the next window.
 		brief, cancel := context.WithTimeout(ctx, min(b.window/2, time.Second))
 		all, _ := b.cluster.statuses(brief)
 		cancel()
 		took := commits.latency()
 		p := point{
-			Seconds: round(at.Seconds()), Results: commits.count(), CommitP99: took.P99, CommitMax: took.Max,
+			Seconds: round(at.Seconds()), Results: commits.count(), CommitP99: took.P99, CommitMax: took.Max, StartMax: millis(slowestStart),
 			LiveHeapMiB: most(all, liveHeap) >> 20, PeakRSSMiB: most(all, peakRSS) >> 20, DiskMiB: b.cluster.diskBytes() >> 20,
 			Files: total(all, liveFiles), GarbageFiles: total(all, garbageFiles),
 		}
