@@ -78,6 +78,7 @@ type Checker struct {
 	tables      map[uint64]*table
 	tableOrder  []*table
 	names       map[string]*name
+	clients     map[string]bool
 	objects     map[string]*object
 	runs        map[uint64]*run
 	files       map[uint64]*file
@@ -107,6 +108,7 @@ func New() *Checker {
 		leases:     map[token]*lease{},
 		byPrefix:   map[string]*lease{},
 		tables:     map[uint64]*table{},
+		clients:    map[string]bool{},
 		names:      map[string]*name{},
 		objects:    map[string]*object{},
 		runs:       map[uint64]*run{},

@@ -143,6 +143,7 @@ func TestEachRuleFires(t *testing.T) {
 		{1, "commit lost", func(s *script) { s.ingest(); s.ingest(); s.replace(1, conflict); s.version++; s.list() }},
 		{5, "false conflict", func(s *script) { s.merge(s.ingest(), s.ingest()); s.replace(2, conflict) }},
 		{14, "too many runs", func(s *script) { s.settled(s.ingest(), s.ingest(), s.ingest()) }},
+		{14, "too many dead rows", func(s *script) { s.settled(s.ingestKeys("a=1", "b=1", "c=1"), s.ingestKeys("a=2")) }},
 		{14, "too many files", func(s *script) {
 			l := s.poll(s.ingestKeys("a=1", "b=1"))
 			out := s.filesOf(l, "a=1", "b=1")

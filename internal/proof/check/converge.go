@@ -23,7 +23,7 @@ func (c *Checker) checkConverged(inv inventory) {
 
 func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) {
 	policy := t.spec.GetPolicy()
-	var bytes, mergedFiles uint64
+	var bytes, rows, mergedFiles uint64
 	smallest := ^uint64(0)
 	for _, r := range runs {
 		size := totalOf(r.files).bytes
@@ -31,7 +31,7 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) 
 		if size >= t.fullRunBytes() && (!cutting || t.imported && !t.newestWins()) {
 			return
 		}
-		bytes, smallest = bytes+size, min(smallest, size)
+		bytes, rows, smallest = bytes+size, rows+totalOf(r.files).rows, min(smallest, size)
 		for _, f := range r.files {
 			if f.maker != nil && f.maker.kind == attempt && !f.maker.replacement {
 				mergedFiles++
@@ -45,6 +45,12 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) 
 	at := by(t.lastWhole.stamp)
 	if limit := 1 + math.Log2(float64(bytes)/float64(smallest)); float64(len(runs)) > limit {
 		c.violate(14, "too many runs", at, "cell %v of %v has settled with %d runs, for %d bytes of which the smallest has %d", *in.key, t, len(runs), bytes, smallest)
+	}
+	if got := scanOf(runs, true); t.newestWins() && !got.unknown {
+		c.verified("cells' overwritten rows")
+		if keys := uint64(len(got.newest)); 4*(rows-keys) > keys {
+			c.violate(14, "too many dead rows", at, "cell %v of %v has settled with %d rows for %d keys", *in.key, t, rows, keys)
+		}
 	}
 	target := cmp.Or(policy.GetTargetFileBytes(), defaultTargetFileBytes)
 	// A writer's own small files are its choice, so only those that merges made count.

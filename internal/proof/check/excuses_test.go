@@ -84,6 +84,15 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(pick(excused, 1200*time.Millisecond, 3100*time.Millisecond))
 			s.merge(a, b)
 		}},
+		{"a paused worker excuses only its own jobs", "late job start", func(s *script, excused bool) {
+			s.client = "writer"
+			a, b := s.ingest(), s.ingest()
+			s.fault(&Fault{Effect: Effect_EFFECT_CLIENT, Target: pick(excused, "taker", "writer")})
+			s.client = "idler"
+			s.idleBeside(1100 * time.Millisecond)
+			s.client = "taker"
+			s.merge(a, b)
+		}},
 		{"only a store that forgets a delete brings an object back", "garbage left", func(s *script, excused bool) {
 			a := s.ingest()
 			out := s.merge(a)

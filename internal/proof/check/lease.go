@@ -51,7 +51,8 @@ type lease struct {
 	job               uint64
 	attempt           uint32
 	mayDropTombstones bool
-	worker            string
+	// An attempt was granted to this recorded client, which polled under the name worker.
+	client, worker string
 	// merge is the one that the job is a part of, or nil.
 	merge   *merge
 	mergeID uint64
@@ -89,6 +90,7 @@ type lease struct {
 // A use is a renewal, a release or a commit.
 type use struct {
 	stamp
+	client string
 	result *result
 	// A release has failed unless its holder handed the lease back.
 	release, failed bool
@@ -323,7 +325,8 @@ func (c *Checker) checkLost(l *lease, u use) {
 	case u.received < expiry:
 		c.violate(7, "lease ended early", by(l.lastOpen, u.stamp), "%v got %v at %v, and was to last until %v", l.token, u.verdict, u.received, expiry)
 	case u.result != nil && u.result.flaw == "" && u.result.first.sent+transit < expiry &&
-		!c.during(l, u.result.first.sent-transit, u.received, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE, Effect_EFFECT_CLIENT):
+		!c.during(l, u.result.first.sent-transit, u.received, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE) &&
+		!c.clientFailed(u.client, u.result.first.sent-transit, u.received):
 		c.violate(8, "result made late", by(u.stamp), "%v sent its result at %v, with a lease until %v, and got %v", l.token, u.result.first.sent, expiry, u.verdict)
 	}
 }

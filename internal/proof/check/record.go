@@ -88,7 +88,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Settings:
 		c.settings = what.Settings
 	case *Event_Exchange:
-		c.addExchange(at, what.Exchange.GetCall(), what.Exchange.GetAnswer())
+		c.addExchange(at, e.GetClient(), what.Exchange.GetCall(), what.Exchange.GetAnswer())
 	case *Event_Read:
 		c.addRead(at, what.Read)
 	case *Event_Admin:
@@ -98,7 +98,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Inventory:
 		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths(), what.Inventory.GetSettled(), what.Inventory.GetCutting()})
 	case *Event_Fault:
-		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard}
+		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget()}
 		c.faults = append(c.faults, f)
 		if f.jump > 0 {
 			c.jumps = append(c.jumps, f)
@@ -109,11 +109,14 @@ func (c *Checker) Add(e *Event) {
 	}
 }
 
-func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer) {
+func (c *Checker) addExchange(at stamp, client string, call *tampv1.Call, answer *tampv1.Answer) {
+	if client != "" {
+		c.clients[client] = true
+	}
 	if answer == nil {
 		at.received = never
 	}
-	use := use{stamp: at, verdict: answer.GetVerdict().GetKind(), version: answer.GetVerdict().GetVersion(), refusal: answer.GetRefusal()}
+	use := use{stamp: at, client: client, verdict: answer.GetVerdict().GetKind(), version: answer.GetVerdict().GetVersion(), refusal: answer.GetRefusal()}
 	switch request := call.GetRequest().(type) {
 	case *tampv1.Call_BeginIngest:
 		c.addGrant(at, ingest, request.BeginIngest.GetTable(), answer)
@@ -122,10 +125,11 @@ func (c *Checker) addExchange(at stamp, call *tampv1.Call, answer *tampv1.Answer
 	case *tampv1.Call_Pin:
 		c.addGrant(at, pin, request.Pin.GetTable(), answer)
 	case *tampv1.Call_Poll:
-		c.addPoll(at, request.Poll, answer)
+		c.addPoll(at, client, request.Poll, answer)
 		c.addGrant(at, attempt, answer.GetLease().GetTable().GetName(), answer)
 		if token := answer.GetLease().GetToken(); token != nil {
-			c.lease(token).worker = request.Poll.GetWorker()
+			l := c.lease(token)
+			l.client, l.worker = client, request.Poll.GetWorker()
 		}
 	case *tampv1.Call_Renew:
 		use.progress = request.Renew.GetProgress()

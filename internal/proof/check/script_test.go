@@ -20,6 +20,7 @@ const (
 // A script plays the part of a cluster with one table, and records what it is told to answer.
 type script struct {
 	add      func(*Event)
+	client   string
 	now      time.Duration
 	callTime time.Duration
 	id       uint64
@@ -39,7 +40,7 @@ func newScript(add func(*Event)) *script {
 }
 
 func (s *script) record(answered bool, what isEvent_What) {
-	e := &Event{SentNs: int64(s.now + 1), What: what}
+	e := &Event{Client: s.client, SentNs: int64(s.now + 1), What: what}
 	if s.now += s.callTime; answered {
 		e.ReceivedNs = int64(s.now)
 	}

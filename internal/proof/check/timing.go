@@ -29,12 +29,14 @@ type fault struct {
 	effect Effect
 	jump   time.Duration
 	shard  *uint32
+	target string
 }
 
 // An idlePoll is a slot that waited from sent to received. A slot polls again after each empty answer, and is
 // recorded from its first poll, so this can be far longer than a poll's wait.
 type idlePoll struct {
 	stamp
+	client      string
 	formats     []string
 	honoursCuts bool
 }
@@ -75,13 +77,29 @@ func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bo
 	return c.count(l, from, to, effects...) > 0
 }
 
-func (c *Checker) addPoll(at stamp, poll *tampv1.PollRequest, answer *tampv1.Answer) {
+// clientFailedFrom returns the start of the first fault that hit a client between two times, or never. A fault that
+// names no recorded client may have hit any.
+func (c *Checker) clientFailedFrom(client string, from, to time.Duration) time.Duration {
+	first := never
+	for _, f := range c.faults {
+		if f.effect == Effect_EFFECT_CLIENT && f.sent <= to && f.received >= from && (f.target == client || !c.clients[f.target]) {
+			first = min(first, f.sent)
+		}
+	}
+	return first
+}
+
+func (c *Checker) clientFailed(client string, from, to time.Duration) bool {
+	return c.clientFailedFrom(client, from, to) != never
+}
+
+func (c *Checker) addPoll(at stamp, client string, poll *tampv1.PollRequest, answer *tampv1.Answer) {
 	code := answer.GetRefusal().GetCode()
 	if code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 		c.throttled.add(at.sent, answerOf(at), nil)
 	}
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
-		c.idle = append(c.idle, idlePoll{at, poll.GetFormats(), poll.GetHonoursCuts()})
+		c.idle = append(c.idle, idlePoll{at, client, poll.GetFormats(), poll.GetHonoursCuts()})
 	}
 }
 
@@ -104,6 +122,8 @@ func (c *Checker) waitingRooms() map[ability]waitingRoom {
 	slices.SortStableFunc(c.idle, func(a, b idlePoll) int { return cmp.Compare(a.sent, b.sent) })
 	rooms := map[ability]waitingRoom{}
 	for _, poll := range c.idle {
+		// A slot is no longer idle once its worker is paused or cut off.
+		poll.received = min(poll.received, c.clientFailedFrom(poll.client, poll.sent, poll.received))
 		for _, format := range poll.formats {
 			rooms[ability{format, false}] = rooms[ability{format, false}].with(poll.stamp)
 			if poll.honoursCuts {
@@ -178,8 +198,13 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		longer := due + startBound + failoverAllowance*time.Duration(c.count(l, cause.sent, bound, Effect_EFFECT_FAILOVER))
 		bound, grown = longer, longer > bound
 	}
-	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) ||
-		c.during(l, min(cause.sent+due-cause.received, due)-silence, bound, Effect_EFFECT_CLIENT) || l.table.dropSent < bound {
+	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) || l.table.dropSent < bound {
+		return
+	}
+	// A worker that fails just as a job is granted hears of that late, or never. Its other jobs, and other workers', have no such excuse.
+	since := min(cause.sent+due-cause.received, due) - silence
+	swallowed := next == nil || next.attempt > l.attempt+1
+	if swallowed && c.during(l, since, bound, Effect_EFFECT_CLIENT) || next != nil && c.clientFailed(next.client, since, bound) {
 		return
 	}
 	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) {
@@ -245,7 +270,7 @@ func (c *Checker) checkCommitLatency() {
 		}
 		wait := stamp{l.acknowledged.event, l.result.first.sent, l.acknowledged.received}
 		slow := wait.received-wait.sent >= commitP99Bound
-		if c.during(l, wait.sent, wait.received, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || slow && c.during(l, wait.sent, wait.received, Effect_EFFECT_CLIENT) {
+		if c.during(l, wait.sent, wait.received, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || slow && c.clientFailed(l.client, wait.sent, wait.received) {
 			continue
 		}
 		byTable[l.table] = append(byTable[l.table], wait)

@@ -63,12 +63,8 @@ func faultKinds() []faultKind {
 		{"handover", check.Effect_EFFECT_FAILOVER, (*world).handOver},
 		{"short of CPU, as the balancer sees it", check.Effect_EFFECT_NONE, (*world).starve},
 		{"killed client", check.Effect_EFFECT_NONE, (*world).killClient},
-		{"paused client", check.Effect_EFFECT_CLIENT, func(w *world, _ *node) func() {
-			c := pick(w, w.clients...)
-			c.pauses++
-			return c.resume
-		}},
-		{"half-dead stream", check.Effect_EFFECT_CLIENT, (*world).breakStream},
+		{"paused client", check.Effect_EFFECT_NONE, (*world).pauseClient},
+		{"half-dead stream", check.Effect_EFFECT_NONE, (*world).breakStream},
 		{"store outage", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.outages) }},
 		{"empty store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.now) }},
 		{"rolled-back store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.between(0, 3*time.Second)) }},
@@ -332,6 +328,15 @@ func (w *world) killClient(*node) func() {
 	}
 	c.die()
 	return func() {}
+}
+
+func (w *world) pauseClient(*node) func() {
+	c, start := pick(w, w.clients...), w.now
+	c.pauses++
+	return func() {
+		c.resume()
+		w.recordFault(&check.Fault{Kind: "pause", Target: c.name, Effect: check.Effect_EFFECT_CLIENT}, start, aftermath)
+	}
 }
 
 func (w *world) breakStream(*node) func() {

@@ -76,6 +76,10 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 			for range 1 + random.IntN([]int{2, 2, 2, max(8, int(spec.GetPolicy().GetFanIn()))}[random.IntN(4)]) {
 				run := u.run(w.rows(random, spec))
 				run.Partition, run.Window = pick(w.world, "", "", "", "p"), pick[int64](w.world, 0, 0, 0, -3600)
+				// Workers get into the habit of failing before any sound job comes.
+				if w.plan.failingPartition && w.now < w.plan.faultsFor/2 {
+					run.Partition = "p"
+				}
 				request.Runs = append(request.Runs, run)
 			}
 			u.put(func() {
@@ -151,6 +155,11 @@ func (h *holder) attempt() {
 	}
 	if h.store.outages > 0 {
 		h.after(50*ms, func() { h.release(tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "") })
+		return
+	}
+	if h.plan.failingPartition && !h.weather.healed && job.GetInputs()[0].GetPartition() == "p" {
+		h.reach("job of a failing partition")
+		h.release(tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, "")
 		return
 	}
 	if h.misbehaves() && h.oneIn(2) {

@@ -106,6 +106,13 @@ func TestNarrowConditions(t *testing.T) {
 				table.MergeRule, table.Policy = 0, &tampv1.Policy{FanIn: 20, QuietMs: 1500, PurgeMs: 1000, TargetFileBytes: 4 * rowBytes}
 			}
 		}},
+		{"a table in which one partition keeps failing", "job of a failing partition", func(p *plan) {
+			p.faults, p.faultsFor, p.idleOperator, p.failingPartition, p.calmFor = nil, 8*time.Second, true, true, 0
+			p.keyShape, p.writers, p.ingestGap, p.mischief = crowdedKeys, 2, 200*ms, 1000
+			for _, table := range p.tables {
+				table.Policy = &tampv1.Policy{FanIn: 2, QuietMs: 1500}
+			}
+		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
 		}},

@@ -253,6 +253,8 @@ type plan struct {
 	replacing bool
 	// If set, many outputs that commit were never stored.
 	losingOutputs bool
+	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.
+	failingPartition bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
 	calmFor time.Duration
 
@@ -295,6 +297,7 @@ func (w *world) drawPlan() *plan {
 	// A cluster that the first release made has one incarnation for all its shards.
 	p.genesis.IncarnationPerShard = !w.oneIn(4)
 	p.blocks, p.replacing = w.oneIn(2), w.oneIn(4)
+	p.failingPartition = w.oneIn(8)
 	if inParts {
 		p.keyShape = w.drawKeyShape()
 		p.losingOutputs = p.keyShape.rising && w.oneIn(2)
