@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"math"
+	"slices"
 )
 
 const defaultTargetFileBytes = 128 << 20
@@ -15,22 +16,32 @@ func (c *Checker) checkConverged(inv inventory) {
 		}
 		listed := t.lastWhole.byCell()
 		for _, cell := range t.cellOrder {
-			c.checkShape(t, cell, listed[cell.key], inv.cutting)
+			// Nothing merges a full run but a worker that honours cuts, or an imported one of an append-only table but
+			// an operator. The promise holds on each side of it.
+			staysFull := func(r shownRun) bool {
+				return totalOf(r.files).bytes >= t.fullRunBytes() && (!inv.cutting || t.imported && !t.newestWins())
+			}
+			runs := listed[cell.key]
+			for oldest := true; len(runs) > 0; oldest = false {
+				end := slices.IndexFunc(runs, staysFull)
+				if end < 0 {
+					end = len(runs)
+				}
+				c.checkShape(t, cell, runs[:end], oldest)
+				runs = runs[min(end+1, len(runs)):]
+			}
 			c.checkRewriting(t, cell)
 		}
 	}
 }
 
-func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) {
+// checkShape judges some adjacent runs, which are the oldest of their cell or follow a full one.
+func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, oldest bool) {
 	policy := t.spec.GetPolicy()
 	var bytes, rows, mergedFiles uint64
 	smallest := ^uint64(0)
 	for _, r := range runs {
 		size := totalOf(r.files).bytes
-		// Nothing merges a run of this size but a worker that honours cuts, or an imported one of an append-only table but an operator.
-		if size >= t.fullRunBytes() && (!cutting || t.imported && !t.newestWins()) {
-			return
-		}
 		bytes, rows, smallest = bytes+size, rows+totalOf(r.files).rows, min(smallest, size)
 		for _, f := range r.files {
 			if f.maker != nil && f.maker.kind == attempt && !f.maker.replacement {
@@ -46,7 +57,7 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, cutting bool) 
 	if limit := 1 + math.Log2(float64(bytes)/float64(smallest)); float64(len(runs)) > limit {
 		c.violate(14, "too many runs", at, "cell %v of %v has settled with %d runs, for %d bytes of which the smallest has %d", *in.key, t, len(runs), bytes, smallest)
 	}
-	if got := scanOf(runs, true); t.newestWins() && !got.unknown {
+	if got := scanOf(runs, true); oldest && t.newestWins() && !got.unknown {
 		c.verified("cells' overwritten rows")
 		if keys := uint64(len(got.newest)); 4*(rows-keys) > keys {
 			c.violate(14, "too many dead rows", at, "cell %v of %v has settled with %d rows for %d keys", *in.key, t, rows, keys)

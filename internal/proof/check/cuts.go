@@ -93,18 +93,18 @@ func (p *replay) drop(f *file) {
 	f.leave()
 	f.dropped, f.place.cell.recount = true, true
 	p.verified("runs dropped")
-	f.lose(f.keyRange)
+	f.lose(f.keyRange, f.replacedFrom())
 }
 
 // lose marks as gone the ingested rows, of some keys, that went into a file.
-func (f *file) lose(keys keyRange) {
+func (f *file) lose(keys keyRange, from time.Duration) {
 	keys = keyRange{max(keys.minKey, f.minKey), min(keys.maxKey, f.maxKey)}
 	if keys.minKey > keys.maxKey || f.hasLost(keys) {
 		return
 	}
-	f.lost = append(f.lost, keys)
+	f.lost, f.lostFrom = append(f.lost, keys), min(f.lostFrom, from)
 	for _, input := range f.maker.inputs {
-		input.lose(keys)
+		input.lose(keys, from)
 	}
 }
 

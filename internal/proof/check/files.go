@@ -43,8 +43,10 @@ type file struct {
 	cut     *cut
 	dropped bool
 	// lost holds the keys whose rows went with a dropped file that descends from this one.
-	lost  []keyRange
-	place place
+	lost []keyRange
+	// lostFrom is when the first of them can have gone, or never.
+	lostFrom time.Duration
+	place    place
 	// lastRead is the latest listing, in order of version, that showed the file.
 	lastRead *read
 	// readers is the listing that needs the file longest.
@@ -143,7 +145,7 @@ func (c *Checker) file(f *tampv1.File) *file {
 	if kept == nil {
 		kept = &file{
 			object: c.object(f.GetPath()), keyRange: keyRange{string(f.GetMinKey()), string(f.GetMaxKey())}, bytes: f.GetBytes(), rows: f.GetRows(),
-			digest: optionalOf(f.Digest), columnDigest: optionalOf(f.ColumnDigest), tombstones: optionalOf(f.Tombstones), firstShown: never,
+			digest: optionalOf(f.Digest), columnDigest: optionalOf(f.ColumnDigest), tombstones: optionalOf(f.Tombstones), firstShown: never, lostFrom: never,
 		}
 		c.files[id] = kept
 	}

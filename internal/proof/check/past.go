@@ -33,8 +33,7 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 			p.dividedFrom = min(p.dividedFrom, a.lease.result.first.sent)
 		}
 	}
-	// A cell that loses its newest runs gives their numbers out again.
-	renumbered := len(t.cuts)+len(t.swaps) > 0 || t.imported
+	renumbered := c.mayBeRenumbered(t, in)
 	for _, l := range t.attempts[in.key] {
 		from, end := c.endOf(l)
 		p.ends.add(from, end, l)
@@ -48,6 +47,21 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 		p.byVersion = sortedIfKnown(in.ingested, func(a *arrival) uint64 { return a.lease.version })
 	}
 	return p
+}
+
+// mayBeRenumbered reports whether an operator or a writer may have broken the count of a cell's ingests. A cell that
+// loses its newest runs gives their numbers out again, and imported runs get numbers by their size.
+func (c *Checker) mayBeRenumbered(t *table, in *cell) bool {
+	hits := func(k *cut) bool {
+		if k.cells != nil {
+			return coversCell(k.cells, *in.key)
+		}
+		removed := c.object(k.request.GetRemove().GetPath()).file
+		return removed != nil && removed.cellOrDeclared() == in.key
+	}
+	return slices.ContainsFunc(t.cuts, hits) ||
+		slices.ContainsFunc(t.swaps, func(s *swap) bool { return coversCell(s.cells, *in.key) }) ||
+		slices.ContainsFunc(in.ingested, func(a *arrival) bool { return len(a.files) > 0 && a.files[0].object.importer != nil })
 }
 
 // sortedIfKnown returns runs in the order of a key, or nil if any has the key 0.
@@ -91,7 +105,7 @@ func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 				from = min(from, jump.sent)
 			}
 		}
-		if !in.waitBeganAgain(i, from) {
+		if from = max(from, in.supersededUntil(i, from)); from != never {
 			times.add(from, moment{a.lease.acknowledged, a.lease.acknowledged.received + quiet}, nil)
 		}
 	}
@@ -99,15 +113,19 @@ func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 	return times
 }
 
-// waitBeganAgain reports whether an ingest surely came after the cell's i-th, and before a time. The wait for quiet
-// counts from the newest run that the cell still has, so one that was taken away again does not count.
-func (c *cell) waitBeganAgain(i int, before time.Duration) bool {
+// supersededUntil returns until when a cell surely had a run that came after its i-th, and before a time. The wait for
+// quiet counts from the newest run that the cell still has.
+func (c *cell) supersededUntil(i int, before time.Duration) (until time.Duration) {
 	// The runs of one version have no known order, so this looks a little further than the next.
 	const lookAhead = 3
-	return slices.ContainsFunc(c.ingested[i+1:min(i+1+lookAhead, len(c.ingested))], func(later *arrival) bool {
-		stayed := slices.ContainsFunc(later.files, func(f *file) bool { return len(f.lost) == 0 })
-		return stayed && c.ingested[i].before(later) && later.lease.acknowledged.received < before
-	})
+	for _, later := range c.ingested[i+1 : min(i+1+lookAhead, len(c.ingested))] {
+		if c.ingested[i].before(later) && later.lease.acknowledged.received < before {
+			for _, f := range later.files {
+				until = max(until, f.lostFrom)
+			}
+		}
+	}
+	return until
 }
 
 // overfullIngests returns the ingests after which a table may have had more runs than its policy's limit.
