@@ -31,6 +31,9 @@ func (c *Checker) addOperation(at stamp, e *Admin) {
 	}
 	n := c.name(table)
 	n.operations = append(n.operations, op)
+	for _, input := range e.GetSubmit().GetInputs() {
+		n.submitted[c.cellKey(cellKey{input.GetPartition(), input.GetWindow()})] = true
+	}
 	if alter.GetPolicy() != nil || len(e.GetImport().GetRuns()) > 0 {
 		n.replanned = min(n.replanned, at.sent)
 	}

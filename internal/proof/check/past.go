@@ -50,7 +50,8 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 }
 
 // mayBeRenumbered reports whether an operator or a writer may have broken the count of a cell's ingests. A cell that
-// loses its newest runs gives their numbers out again, and imported runs get numbers by their size.
+// loses its newest runs gives their numbers out again, and imported runs get numbers by their size. A table's own
+// planner may merge the newest run into one that is not next to it, which loses it too.
 func (c *Checker) mayBeRenumbered(t *table, in *cell) bool {
 	hits := func(k *cut) bool {
 		if k.cells != nil {
@@ -59,7 +60,7 @@ func (c *Checker) mayBeRenumbered(t *table, in *cell) bool {
 		removed := c.object(k.request.GetRemove().GetPath()).file
 		return removed != nil && removed.cellOrDeclared() == in.key
 	}
-	return slices.ContainsFunc(t.cuts, hits) ||
+	return t.name.submitted[in.key] || slices.ContainsFunc(t.cuts, hits) ||
 		slices.ContainsFunc(t.swaps, func(s *swap) bool { return coversCell(s.cells, *in.key) }) ||
 		slices.ContainsFunc(in.ingested, func(a *arrival) bool { return len(a.files) > 0 && a.files[0].object.importer != nil })
 }
