@@ -20,10 +20,18 @@ func CredentialOf(owner uint64) uint64 {
 
 // SetOwner says who sent a command.
 func (x *Command) SetOwner(owner uint64) {
-	switch x.GetOp().(type) {
-	case *Command_BeginIngest, *Command_Pin, *Command_TakeBlock:
+	if x.AsksForLease() {
 		x.Owner = owner
-	default:
+	} else {
 		x.Owner = CredentialOf(owner)
 	}
+}
+
+// AsksForLease reports whether a command asks for an ingest, a pin or a block.
+func (x *Command) AsksForLease() bool {
+	switch x.GetOp().(type) {
+	case *Command_BeginIngest, *Command_Pin, *Command_TakeBlock:
+		return true
+	}
+	return false
 }

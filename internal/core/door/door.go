@@ -85,7 +85,7 @@ type Session struct {
 func New(member, boot uint64, shards uint32, env Env) *Door {
 	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
 	for shard := range shards {
-		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}})
+		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}, requests: newLeaseRequests()})
 	}
 	return d
 }
@@ -148,9 +148,17 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 	}
 }
 
-// forward queues a client's command for its shard's leader.
+// forward queues a client's command for its shard's leader, unless it asks for one lease too many.
 func (d *Door) forward(s *Session, call Call) {
-	d.links[call.Shard].add(&op{command: call.Command, resultBytes: call.resultBytes, session: s, call: call.ID, askedAt: d.now})
+	l, asksForLease := d.links[call.Shard], call.resultBytes == 0 && call.Command.AsksForLease()
+	if asksForLease {
+		if refusal := l.requests.refusal(call.Command); refusal != nil {
+			d.answer(s, call.ID, refusal)
+			return
+		}
+		l.requests.count(call.Command, +1)
+	}
+	l.add(&op{command: call.Command, resultBytes: call.resultBytes, asksForLease: asksForLease, session: s, call: call.ID, askedAt: d.now})
 }
 
 // Tick is called every replica.TickInterval.

@@ -34,6 +34,7 @@ type link struct {
 	epoch          uint64
 	bestReach      uint32
 	claims         map[string]int // Without an outcome yet, by the format of the offer that each was made for.
+	requests       leaseRequests
 
 	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.
 	ops      []*op
@@ -47,10 +48,11 @@ type link struct {
 
 // An op is a command on its way to a leader.
 type op struct {
-	id          uint64
-	command     *wire.Command
-	resultBytes int    // See Call.
-	format      string // Of the offer that a claim was made for.
+	id           uint64
+	command      *wire.Command
+	resultBytes  int    // See Call.
+	asksForLease bool   // It counts in the link's requests.
+	format       string // Of the offer that a claim was made for.
 	// The caller, unless the command is the door's own.
 	session *Session
 	call    uint64
@@ -96,6 +98,9 @@ func (l *link) find(id uint64) *op {
 func (l *link) remove(o *op) {
 	o.answered = true
 	l.open--
+	if o.asksForLease {
+		l.requests.count(o.command, -1)
+	}
 	l.ops[o.id-l.finished-1] = nil
 	for len(l.ops) > 0 && l.ops[0] == nil {
 		l.ops = l.ops[1:]
@@ -162,7 +167,7 @@ func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
 // A token's verdict is the same for every copy, and a lease that nobody hears of expires.
 func mayRefuseItsCopy(cmd *wire.Command) bool {
 	_, hasToken := cmd.Token()
-	return !hasToken && cmd.GetTakeBlock() == nil && cmd.GetBeginIngest() == nil && cmd.GetPin() == nil
+	return !hasToken && !cmd.AsksForLease()
 }
 
 func (d *Door) conclude(o *op, outcome *wire.Outcome) {

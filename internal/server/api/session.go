@@ -21,6 +21,8 @@ const (
 	// A poll past this is refused. Polls have their own bound because they can wait for a minute, and
 	// must not hold up results meanwhile.
 	maxPolls = 32 << 10
+	// So is a request for a lease past this, which keeps a flood of them out of the door's loop.
+	maxLeaseRequests = 4 << 10
 	// At either of these the stream is not read, so results wait in the client and none is refused.
 	maxCalls     = 16 << 10
 	maxCallBytes = 16 << 20
@@ -29,6 +31,8 @@ const (
 	// A request with more calls than this ends the stream.
 	maxRequestCalls = 64 << 10
 )
+
+var tooManyLeaseRequests = fmt.Sprintf("this session has %d requests for leases waiting, which is the limit", maxLeaseRequests)
 
 // session joins one stream to the door. The reader submits calls, the door's loop queues outcomes, and
 // the writer sends whatever has queued as one response. The door never waits for either of the others.
@@ -48,7 +52,7 @@ type session struct {
 
 	mu   sync.Mutex
 	open idset.Set // The calls at the door.
-	// weights has those that are polls or large. Any other counts as one call of no size.
+	// weights has those that are polls, ask for leases or are large. Any other counts as one call of no size.
 	weights map[uint64]weight
 	load    load
 	queued  queue
@@ -59,23 +63,26 @@ type session struct {
 }
 
 type weight struct {
-	bytes int32
-	poll  bool
+	bytes       int32
+	poll, lease bool
 }
 
-func weightOf(c *tampv1.Call, bytes int) weight {
+func weightOf(c *tampv1.Call, cmd *wire.Command, bytes int) weight {
 	if bytes <= smallCallBytes {
 		bytes = 0
 	}
-	return weight{bytes: int32(bytes), poll: c.GetPoll() != nil}
+	return weight{bytes: int32(bytes), poll: c.GetPoll() != nil, lease: cmd.AsksForLease()}
 }
 
-type load struct{ polls, calls, bytes int }
+type load struct{ polls, leases, calls, bytes int }
 
 func (l *load) add(w weight, sign int) {
 	if w.poll {
 		l.polls += sign
 		return
+	}
+	if w.lease {
+		l.leases += sign
 	}
 	l.calls += sign
 	l.bytes += sign * int(w.bytes)
@@ -154,7 +161,7 @@ func (se *session) receive() (req request, err error) {
 		if call, refusal := checkCall(&se.caller, c, se.shards); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
-			req.calls = append(req.calls, checkedCall{call, weightOf(c, bytes)})
+			req.calls = append(req.calls, checkedCall{call, weightOf(c, call.Command, bytes)})
 		}
 		return nil
 	})
@@ -226,6 +233,10 @@ func (se *session) admit(id uint64, w weight) *tampv1.Refusal {
 			Reason:       fmt.Sprintf("this session has %d polls waiting, which is the limit; open another", maxPolls),
 			RetryAfterMs: 1000,
 		}
+	}
+	if w.lease && se.load.leases >= maxLeaseRequests {
+		se.open.Remove(id)
+		return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: tooManyLeaseRequests, RetryAfterMs: 100}
 	}
 	if w != (weight{}) {
 		se.weights[id] = w
