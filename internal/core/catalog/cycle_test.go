@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -41,7 +42,7 @@ func (c *cycle) result(token *tampv1.Token, table TableID, window int64, rows ui
 		Path: Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
 		MinKey: slices.Repeat([]byte("a"), 48), MaxKey: slices.Repeat([]byte("z"), 48), Digest: &rows,
 	}
-	return commitOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Partition: "eu-west", Window: window, Files: []*tampv1.File{file}}}})
+	return commitOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Partition: "tenant-0042/eu-west", Window: window, Files: []*tampv1.File{file}}}})
 }
 
 // step logs one entry of this many ingests, with the grants and results that earlier ones led to.
@@ -65,7 +66,7 @@ func (c *cycle) step(ingests int) {
 		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: uint64(t.table)}, t.table, cell.window, 1000))
 		c.counter, c.unspent = c.counter+1, c.unspent-1
 		if len(cell.positions) == defaultFanIn {
-			grant := &wire.Grant{Table: uint64(t.table), Partition: "eu-west", Window: cell.window, Positions: wire.Convert[uint64](cell.positions), Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
+			grant := &wire.Grant{Table: uint64(t.table), Partition: "tenant-0042/eu-west", Window: cell.window, Positions: wire.Convert[uint64](cell.positions), Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
 			c.next, c.cells[i] = append(c.next, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}), nil
 		}
 	}
@@ -87,10 +88,11 @@ func (c *cycle) step(ingests int) {
 
 var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000}
 
-func runCycle(jobs int) *cycle {
-	const tables, openCells, perEntry = 4000, 6000, 200
-	random := rand.New(rand.NewPCG(1, 0))
-	c := &cycle{Catalog: New(0, 1, cycleSettings), random: random, zipf: rand.NewZipf(random, 1.1, 1, tables-1), cells: make([]*cycleCell, openCells)}
+// runCycle makes the log of one of some shards, which share 4,000 tables and 6,000 open cells.
+func runCycle(jobs, shards int, seed uint64) *cycle {
+	tables, openCells, perEntry := 4000/shards, 6000/shards, max(200/shards, 25)
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := &cycle{Catalog: New(0, 1, cycleSettings), random: random, zipf: rand.NewZipf(random, 1.1, 1, uint64(tables-1)), cells: make([]*cycleCell, openCells)}
 	for i := range tables {
 		c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "f"}}}})
 	}
@@ -114,7 +116,7 @@ func replay(tb testing.TB, c *Catalog, log [][]byte) {
 
 // Reads and snapshots move runs within a replica, and no two replicas have the same ones.
 func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
-	leader := runCycle(3000)
+	leader := runCycle(3000, 1, 1)
 	quiet, busy, random := New(0, 1, cycleSettings), New(0, 1, cycleSettings), rand.New(rand.NewPCG(2, 0))
 	replay(t, quiet, leader.log)
 	for i := range leader.log {
@@ -133,15 +135,37 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 	}
 }
 
-// BenchmarkReplay times a follower's work for one job and the ten ingests that feed it. Run it with
-// -benchtime 200000x, so that the state is larger than the processor's caches.
+// BenchmarkReplay times a follower's work for one job and the ten ingests that feed it. Run it with -benchtime 200000x.
+// On a busy node many shards take turns with other work, so each small entry finds nothing in the processor's caches.
+// The cold case imitates that, by writing to fresh memory between entries.
 func BenchmarkReplay(b *testing.B) {
-	log, bytes := runCycle(b.N).log, 0
-	for _, data := range log {
-		bytes += len(data)
+	for _, cold := range []bool{false, true} {
+		b.Run(fmt.Sprint("cold=", cold), func(b *testing.B) {
+			const shards, otherWorkBytes = 24, 128 << 10
+			var logs [shards][][]byte
+			var catalogs [shards]*Catalog
+			for i := range logs {
+				logs[i], catalogs[i] = runCycle(b.N/shards+1, shards, uint64(i)).log, New(0, 1, cycleSettings)
+			}
+			other, took, bytes := make([]byte, 512<<20), time.Duration(0), 0
+			b.ReportAllocs()
+			b.ResetTimer()
+			for turn := 0; turn < shards*len(logs[0]); turn++ {
+				log := logs[turn%shards]
+				entry := log[min(turn/shards, len(log)):min(turn/shards+1, len(log))]
+				for i := 0; cold && i < otherWorkBytes; i += 64 {
+					other[(turn*otherWorkBytes+i)%len(other)]++
+				}
+				for i := range entry {
+					entry[i] = slices.Clone(entry[i]) // It has just arrived.
+					bytes += len(entry[i])
+				}
+				start := time.Now()
+				replay(b, catalogs[turn%shards], entry)
+				took += time.Since(start)
+			}
+			b.ReportMetric(float64(took)/float64(b.N), "ns/op")
+			b.ReportMetric(float64(bytes)/float64(b.N), "logged-B/op")
+		})
 	}
-	b.ReportAllocs()
-	b.ResetTimer()
-	replay(b, New(0, 1, cycleSettings), log)
-	b.ReportMetric(float64(bytes)/float64(b.N), "logged-B/op")
 }
