@@ -18,8 +18,10 @@ const module = "github.com/quarrystone/tamp/"
 // The core is made of step machines, so that a simulation runs the shipped code from a seed.
 // Each package may import those listed for it, the messages and the timings.
 var core = map[string][]string{
-	"internal/core/runstore":  {},
-	"internal/core/catalog":   {"internal/core/runstore"},
+	"internal/core/prefetch":  {},
+	"internal/core/flatmap":   {"internal/core/prefetch"},
+	"internal/core/runstore":  {"internal/core/prefetch", "internal/core/flatmap"},
+	"internal/core/catalog":   {"internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore"},
 	"internal/core/level0":    {"internal/core/level0/wire"},
 	"internal/core/dispatch":  {"internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/catalog"},

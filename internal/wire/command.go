@@ -1,7 +1,10 @@
 // Package wire holds the messages that only members see: log entries, snapshots, backups and what peers send.
 package wire
 
-import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
 
 // A Token is a tampv1.Token as a value, which costs no allocation.
 type Token struct {
@@ -20,8 +23,8 @@ func TokenOf(t *tampv1.Token) Token {
 func (x *Command) Token() (Token, bool) {
 	switch op := x.GetOp().(type) {
 	case *Command_Result:
-		r := packedReader{rest: op.Result}
-		return r.token(), true
+		r := runstore.NewReader(op.Result)
+		return readToken(&r), true
 	case *Command_Renew:
 		return TokenOf(op.Renew.GetToken()), true
 	case *Command_Release:

@@ -2,15 +2,25 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
 // An entry is stored as the level that last changed this layout, in one byte, and its two times. Then come its commands, each as:
 //
-//	twice its length, plus 1 for a result; then its owner and the packed result, or else a marshalled Command
+//	four times its body's length, plus its kind; its owner; its body
 //
-// Numbers are varints. The length does not count a result's owner.
+// Numbers are varints. The kinds are:
+const (
+	kindOther  = iota // A marshalled Command.
+	kindResult        // A packed Result.
+	kindGrant         // A marshalled Grant, which a reader decodes without allocating a message.
+	kindBits   = 2
+)
 
 // Level 0 had no byte for the level, but its entries are protobuf messages, which never start with a byte up to
 // this one: that would be a field numbered 0.
@@ -34,10 +44,13 @@ func EncodeEntry(entry *Entry) []byte {
 	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))
 	b = binary.AppendUvarint(b, uint64(entry.GetAgeMs()))
 	for _, cmd := range entry.GetCommands() {
-		if result := cmd.GetResult(); result != "" {
-			b = append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(2*len(result)+1)), cmd.GetOwner()), result...)
-		} else {
-			b = appendCommand(b, cmd)
+		switch op := cmd.GetOp().(type) {
+		case *Command_Result:
+			b = append(appendHead(b, kindResult, cmd.GetOwner(), len(op.Result)), op.Result...)
+		case *Command_Grant:
+			b = appendMessage(b, kindGrant, cmd.GetOwner(), op.Grant)
+		default:
+			b = appendMessage(b, kindOther, 0, cmd)
 		}
 	}
 	return b
@@ -51,73 +64,103 @@ func (x *Command) Size() int {
 	return x.SizeVT()
 }
 
-func appendCommand(b []byte, cmd *Command) []byte {
-	size := cmd.SizeVT()
-	b = binary.AppendUvarint(b, uint64(2*size))
+func appendHead(b []byte, kind, owner uint64, size int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(size)<<kindBits|kind), owner)
+}
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func appendMessage(b []byte, kind, owner uint64, m message) []byte {
+	size := m.SizeVT()
+	b = appendHead(b, kind, owner, size)
 	start := len(b)
 	b = slices.Grow(b, size)[:start+size]
-	if _, err := cmd.MarshalToSizedBufferVT(b[start:]); err != nil {
+	if _, err := m.MarshalToSizedBufferVT(b[start:]); err != nil {
 		panic(fmt.Sprintf("a command does not encode: %v", err))
 	}
 	return b
 }
 
-// An EntryReader goes through a stored entry. It allocates nothing for a result.
+// A Step is one command, in the form that is cheapest to apply. Exactly one of Result, Grant and Other is set.
+type Step struct {
+	Owner  uint64
+	Result string // Packed.
+	Grant  *Grant
+	Other  *Command
+}
+
+// Step returns the command as a step.
+func (x *Command) Step() Step {
+	switch op := x.GetOp().(type) {
+	case *Command_Result:
+		return Step{Owner: x.Owner, Result: op.Result}
+	case *Command_Grant:
+		return Step{Owner: x.Owner, Grant: op.Grant}
+	}
+	return Step{Owner: x.GetOwner(), Other: x}
+}
+
+// An EntryReader goes through a stored entry.
 type EntryReader struct {
 	TimeMs, AgeMs int64
 
-	data     []byte
-	packed   packedReader // The end of a copy of data, which results are parts of.
-	err      error
-	result   Command
-	resultOp Command_Result
+	data   []byte
+	packed runstore.Reader // Of the same bytes.
 }
 
-// ReadEntry starts to read what EncodeEntry wrote.
-func ReadEntry(data []byte) (*EntryReader, error) {
+// ReadEntry starts to read what EncodeEntry wrote. It copies no result, so data must not change while they are in use.
+func ReadEntry(data []byte) (EntryReader, error) {
 	if level := EntryLevel(data); level != BaseLevel {
-		return nil, fmt.Errorf("it is of level %d, and this release reads level %d: run the release that wrote it", level, BaseLevel)
+		return EntryReader{}, fmt.Errorf("it is of level %d, and this release reads level %d: run the release that wrote it", level, BaseLevel)
 	}
-	r := &EntryReader{data: data, packed: packedReader{rest: string(data[1:])}}
-	r.TimeMs, r.AgeMs, r.result.Op = int64(r.packed.uvarint()), int64(r.packed.uvarint()), &r.resultOp
-	return r, r.Err()
+	r := EntryReader{data: data, packed: runstore.NewReader(unsafe.String(&data[0], len(data))[1:])}
+	runstore.Prefetch(r.packed.Rest())
+	r.TimeMs, r.AgeMs = int64(r.packed.Uvarint()), int64(r.packed.Uvarint())
+	return r, nil
 }
 
-// Commands yields the commands in order, until one cannot be read. The Command of a result is reused.
-func (r *EntryReader) Commands(yield func(*Command) bool) {
-	for r.packed.rest != "" {
-		cmd, header := &r.result, r.packed.uvarint()
-		if header%2 == 1 {
-			cmd.Owner, r.resultOp.Result = r.packed.uvarint(), r.packed.take(header/2)
-		} else {
-			start := len(r.data) - len(r.packed.rest)
-			cmd = &Command{}
-			r.err = cmd.UnmarshalVT(r.data[start : start+len(r.packed.take(header/2))])
-		}
-		if r.Err() != nil || !yield(cmd) {
-			return
-		}
+// More reports whether any command is left.
+func (r *EntryReader) More() bool { return r.packed.More() }
+
+// Next reads a command. If it is a grant, it is decoded into spare.
+func (r *EntryReader) Next(spare *Grant) (Step, error) {
+	head, owner := r.packed.Uvarint(), r.packed.Uvarint()
+	size, rest := head>>kindBits, r.packed.Rest()
+	if size > uint64(len(rest)) || (size == 0 && head != kindGrant) {
+		return Step{}, errors.New("a command is cut short")
 	}
+	body := r.data[len(r.data)-len(rest):][:size]
+	switch text := r.packed.Take(size); head & (1<<kindBits - 1) {
+	case kindResult:
+		return Step{Owner: owner, Result: text}, nil
+	case kindGrant:
+		*spare = Grant{}
+		return Step{Owner: owner, Grant: spare}, spare.UnmarshalVT(body)
+	case kindOther:
+		cmd := &Command{}
+		err := cmd.UnmarshalVT(body)
+		return cmd.Step(), err
+	}
+	return Step{}, errors.New("a command is of no known kind")
 }
 
-// Err says why the reading stopped early, if it did.
-func (r *EntryReader) Err() error {
-	if r.packed.short {
-		return errCutShort
-	}
-	return r.err
-}
-
-// Peek calls f for each result among the next n commands, and leaves the reader where it was.
-func (r *EntryReader) Peek(n int, f func(result string)) {
-	ahead := r.packed
-	for ; n > 0 && ahead.rest != ""; n-- {
-		header := ahead.uvarint()
-		if header%2 == 1 {
-			ahead.uvarint()
-			f(ahead.take(header / 2))
-		} else {
-			ahead.take(header / 2)
+// DecodeEntry is the reverse of EncodeEntry, for tools and tests. A replica applies an entry without it.
+func DecodeEntry(data []byte) (*Entry, error) {
+	r, err := ReadEntry(slices.Clone(data))
+	entry := &Entry{TimeMs: r.TimeMs, AgeMs: r.AgeMs}
+	for err == nil && r.More() {
+		var step Step
+		step, err = r.Next(&Grant{})
+		cmd := step.Other
+		if step.Result != "" {
+			cmd = &Command{Owner: step.Owner, Op: &Command_Result{Result: step.Result}}
+		} else if step.Grant != nil {
+			cmd = &Command{Owner: step.Owner, Op: &Command_Grant{Grant: step.Grant}}
 		}
+		entry.Commands = append(entry.Commands, cmd)
 	}
+	return entry, err
 }

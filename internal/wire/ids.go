@@ -11,9 +11,13 @@ type JobID uint64
 
 // Convert copies a list of numbers into or out of a message.
 func Convert[To, From ~uint64](numbers []From) []To {
-	converted := make([]To, len(numbers))
-	for i, n := range numbers {
-		converted[i] = To(n)
+	return AppendConverted(make([]To, 0, len(numbers)), numbers)
+}
+
+// AppendConverted is Convert into a buffer.
+func AppendConverted[To, From ~uint64](to []To, numbers []From) []To {
+	for _, n := range numbers {
+		to = append(to, To(n))
 	}
-	return converted
+	return to
 }

@@ -680,42 +680,31 @@ func (*Command_ReleaseUnneeded) isCommand_Op() {}
 
 func (*Command_SubmitJob) isCommand_Op() {}
 
-// A commit, checked as far as that needs no state.
-type Result struct {
+// The fields that few results have. See result.go for the rest.
+type RareResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Token *v1.Token              `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	// With the token, these make the prefix that every path starts with. The table is 0 if there is no path.
-	Root  string `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Table uint64 `protobuf:"varint,11,opt,name=table,proto3" json:"table,omitempty"`
-	// Packed, with no position or origin yet. Not UTF-8.
-	Runs string `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
-	// Tells a retry from a different result.
-	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Why the outputs are unsound, if they are.
-	Fault         string          `protobuf:"bytes,5,opt,name=fault,proto3" json:"fault,omitempty"`
-	Drops         *v1.Drops       `protobuf:"bytes,6,opt,name=drops,proto3" json:"drops,omitempty"`
-	Producer      string          `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
-	Sequence      uint64          `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Replaces      string          `protobuf:"bytes,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Replace       *v1.Replacement `protobuf:"bytes,10,opt,name=replace,proto3" json:"replace,omitempty"`
+	Fault         string          `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	Replaces      string          `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replace       *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Result) Reset() {
-	*x = Result{}
+func (x *RareResult) Reset() {
+	*x = RareResult{}
 	mi := &file_internal_wire_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Result) String() string {
+func (x *RareResult) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Result) ProtoMessage() {}
+func (*RareResult) ProtoMessage() {}
 
-func (x *Result) ProtoReflect() protoreflect.Message {
+func (x *RareResult) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -727,82 +716,26 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Result.ProtoReflect.Descriptor instead.
-func (*Result) Descriptor() ([]byte, []int) {
+// Deprecated: Use RareResult.ProtoReflect.Descriptor instead.
+func (*RareResult) Descriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Result) GetToken() *v1.Token {
-	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-func (x *Result) GetRoot() string {
-	if x != nil {
-		return x.Root
-	}
-	return ""
-}
-
-func (x *Result) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *Result) GetRuns() string {
-	if x != nil {
-		return x.Runs
-	}
-	return ""
-}
-
-func (x *Result) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *Result) GetFault() string {
+func (x *RareResult) GetFault() string {
 	if x != nil {
 		return x.Fault
 	}
 	return ""
 }
 
-func (x *Result) GetDrops() *v1.Drops {
-	if x != nil {
-		return x.Drops
-	}
-	return nil
-}
-
-func (x *Result) GetProducer() string {
-	if x != nil {
-		return x.Producer
-	}
-	return ""
-}
-
-func (x *Result) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Result) GetReplaces() string {
+func (x *RareResult) GetReplaces() string {
 	if x != nil {
 		return x.Replaces
 	}
 	return ""
 }
 
-func (x *Result) GetReplace() *v1.Replacement {
+func (x *RareResult) GetReplace() *v1.Replacement {
 	if x != nil {
 		return x.Replace
 	}
@@ -1748,20 +1681,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03\"\xce\x02\n" +
-	"\x06Result\x12$\n" +
-	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +
-	"\x05table\x18\v \x01(\x04R\x05table\x12\x12\n" +
-	"\x04runs\x18\x03 \x01(\tR\x04runs\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05fault\x18\x05 \x01(\tR\x05fault\x12$\n" +
-	"\x05drops\x18\x06 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
-	"\bproducer\x18\a \x01(\tR\bproducer\x12\x1a\n" +
-	"\bsequence\x18\b \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\n" +
-	" \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x98\x01\n" +
+	"\x02opJ\x04\b\x02\x10\x03\"n\n" +
+	"\n" +
+	"RareResult\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
+	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x98\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
@@ -1846,7 +1771,7 @@ var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
-	(*Result)(nil),                     // 2: tamp.wire.Result
+	(*RareResult)(nil),                 // 2: tamp.wire.RareResult
 	(*Claim)(nil),                      // 3: tamp.wire.Claim
 	(*Grant)(nil),                      // 4: tamp.wire.Grant
 	(*MergeStep)(nil),                  // 5: tamp.wire.MergeStep
@@ -1880,11 +1805,9 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.ImportRequest)(nil),           // 33: tamp.v1.ImportRequest
 	(*v1.ReleaseUnneededRequest)(nil),  // 34: tamp.v1.ReleaseUnneededRequest
 	(*v1.SubmitJobRequest)(nil),        // 35: tamp.v1.SubmitJobRequest
-	(*v1.Token)(nil),                   // 36: tamp.v1.Token
-	(*v1.Drops)(nil),                   // 37: tamp.v1.Drops
-	(*v1.Replacement)(nil),             // 38: tamp.v1.Replacement
-	(*v1.PollRequest)(nil),             // 39: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 40: tamp.v1.Settings
+	(*v1.Replacement)(nil),             // 36: tamp.v1.Replacement
+	(*v1.PollRequest)(nil),             // 37: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 38: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1919,19 +1842,17 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	12, // 29: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
 	34, // 30: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
 	35, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	36, // 32: tamp.wire.Result.token:type_name -> tamp.v1.Token
-	37, // 33: tamp.wire.Result.drops:type_name -> tamp.v1.Drops
-	38, // 34: tamp.wire.Result.replace:type_name -> tamp.v1.Replacement
-	39, // 35: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 36: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 37: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 38: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	40, // 39: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 32: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
+	37, // 33: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 34: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 35: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 36: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	38, // 37: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

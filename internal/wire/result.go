@@ -2,113 +2,109 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
+// A Result is a commit, checked as far as that needs no state.
+//
 // Nearly all commands are results, so a result has a packed form of its own. The node that a client talks to
 // packs it once. From there to the log it is one string, which every replica reads in place:
 //
 //	incarnation (4 bytes), shard, counter, the token's table, its revision, fingerprint (8 bytes),
-//	root, table, producer, sequence, runs, and then the other fields as a marshalled Result
+//	flags, the parts that the flags name, runs
 //
-// Numbers are varints unless a size is given, and strings follow their lengths.
+// Numbers are varints unless a size is given, and strings follow their lengths. The runs take up the rest.
+type Result struct {
+	Token Token
+	// Tells a retry from a different result.
+	Fingerprint uint64
+	// With the token, these make the prefix that every path starts with. The table is 0 if there is no path.
+	Root  string
+	Table TableID
+	// Packed, with no position or origin yet.
+	Runs     string
+	Producer string
+	Sequence uint64
+	Drops    Drops
+	// Nil in most results.
+	Rare *RareResult
+}
 
-// AppendResult packs a result whose runs are given apart, as bytes.
-func AppendResult(b []byte, r *Result, runs []byte) []byte {
-	t := r.GetToken()
-	b = binary.LittleEndian.AppendUint32(b, t.GetIncarnation())
-	for _, n := range [...]uint64{uint64(t.GetShard()), t.GetCounter(), t.GetTableId(), t.GetRevision()} {
+// Drops is a tampv1.Drops as a value.
+type Drops struct{ Overwritten, Tombstones, Digest, ColumnDigest uint64 }
+
+// The parts of a packed result, in their order. Each is left out where it has its usual value.
+const (
+	hasRoot     = 1 << iota // Other than usualRoot.
+	hasTable                // Other than the token's.
+	hasProducer             // With the sequence.
+	hasDrops                // The counts, and then the digests in 8 bytes each.
+	hasRare                 // Marshalled.
+)
+
+const usualRoot = "tamp"
+
+// AppendResult packs a result up to its runs, which the caller appends.
+func AppendResult(b []byte, r *Result) []byte {
+	b = binary.LittleEndian.AppendUint32(b, r.Token.Incarnation)
+	for _, n := range [...]uint64{uint64(r.Token.Shard), r.Token.Counter, uint64(r.Token.Table), r.Token.Revision} {
 		b = binary.AppendUvarint(b, n)
 	}
-	b = binary.LittleEndian.AppendUint64(b, r.GetFingerprint())
-	b = binary.AppendUvarint(appendString(b, r.GetRoot()), r.GetTable())
-	b = binary.AppendUvarint(appendString(b, r.GetProducer()), r.GetSequence())
-	b = appendString(b, runs)
-	if r.GetFault() != "" || r.GetDrops().SizeVT() > 0 || r.GetReplaces() != "" || r.GetReplace() != nil {
-		rest, _ := (&Result{Fault: r.GetFault(), Drops: r.GetDrops(), Replaces: r.GetReplaces(), Replace: r.GetReplace()}).MarshalVT() // It cannot fail.
-		b = append(b, rest...)
+	b = append(binary.LittleEndian.AppendUint64(b, r.Fingerprint), 0)
+	flags := len(b) - 1
+	if r.Root != usualRoot {
+		b[flags] |= hasRoot
+		b = runstore.AppendString(b, r.Root)
+	}
+	if r.Table != r.Token.Table {
+		b[flags] |= hasTable
+		b = binary.AppendUvarint(b, uint64(r.Table))
+	}
+	if r.Producer != "" {
+		b[flags] |= hasProducer
+		b = binary.AppendUvarint(runstore.AppendString(b, r.Producer), r.Sequence)
+	}
+	if d := r.Drops; d != (Drops{}) {
+		b[flags] |= hasDrops
+		b = binary.AppendUvarint(binary.AppendUvarint(b, d.Overwritten), d.Tombstones)
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, d.Digest), d.ColumnDigest)
+	}
+	if r.Rare != nil {
+		b[flags] |= hasRare
+		rare, _ := r.Rare.MarshalVT() // It cannot fail.
+		b = runstore.AppendString(b, rare)
 	}
 	return b
 }
 
-// Unpack overwrites a result with a packed one, and reuses its token. Its strings are parts of the packed one.
-func (x *Result) Unpack(packed string) error {
-	if x.Token == nil {
-		x.Token = &tampv1.Token{}
+// Unpack overwrites a result with a packed one. Its strings are parts of the packed one.
+func (x *Result) Unpack(packed string) {
+	r := runstore.NewReader(packed)
+	*x = Result{Token: readToken(&r), Fingerprint: r.Fixed64(), Root: usualRoot}
+	x.Table = x.Token.Table
+	flags := r.Uvarint()
+	if flags&hasRoot != 0 {
+		x.Root = r.Text()
 	}
-	r := packedReader{rest: packed}
-	t := r.token()
-	x.Token.Incarnation, x.Token.Shard, x.Token.Counter, x.Token.TableId, x.Token.Revision = t.Incarnation, t.Shard, t.Counter, uint64(t.Table), t.Revision
-	x.Fingerprint = r.fixed(8)
-	x.Root, x.Table = r.string(), r.uvarint()
-	x.Producer, x.Sequence = r.string(), r.uvarint()
-	x.Runs = r.string()
-	x.Fault, x.Drops, x.Replaces, x.Replace = "", nil, "", nil
-	if r.short {
-		return errCutShort
+	if flags&hasTable != 0 {
+		x.Table = TableID(r.Uvarint())
 	}
-	if r.rest == "" {
-		return nil
+	if flags&hasProducer != 0 {
+		x.Producer, x.Sequence = r.Text(), r.Uvarint()
 	}
-	return x.UnmarshalVT([]byte(r.rest))
-}
-
-// PeekResult returns the table and the runs of a packed result, without reading the rest.
-func PeekResult(packed string) (table TableID, runs string) {
-	r := packedReader{rest: packed}
-	r.token()
-	r.take(8)
-	r.string()
-	table = TableID(r.uvarint())
-	r.string()
-	r.uvarint()
-	return table, r.string()
-}
-
-var errCutShort = errors.New("it is cut short")
-
-func appendString[T string | []byte](b []byte, s T) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
-}
-
-// A packedReader takes values off the front of a string. Past the end it gives zeros, and notes that.
-type packedReader struct {
-	rest  string
-	short bool
-}
-
-func (r *packedReader) take(n uint64) string {
-	if n > uint64(len(r.rest)) {
-		r.rest, r.short = "", true
-		return ""
+	if flags&hasDrops != 0 {
+		x.Drops = Drops{r.Uvarint(), r.Uvarint(), r.Fixed64(), r.Fixed64()}
 	}
-	taken := r.rest[:n]
-	r.rest = r.rest[n:]
-	return taken
-}
-
-func (r *packedReader) uvarint() (n uint64) {
-	for i := 0; i < len(r.rest) && i < binary.MaxVarintLen64; i++ {
-		n |= uint64(r.rest[i]&0x7f) << (7 * i)
-		if r.rest[i] < 0x80 {
-			r.rest = r.rest[i+1:]
-			return n
+	if flags&hasRare != 0 {
+		x.Rare = &RareResult{}
+		if err := x.Rare.UnmarshalVT([]byte(r.Text())); err != nil {
+			x.Rare = &RareResult{Fault: "the result cannot be read"}
 		}
 	}
-	r.rest, r.short = "", true
-	return 0
+	x.Runs = r.Rest()
 }
 
-func (r *packedReader) fixed(size uint64) uint64 {
-	var word [8]byte
-	copy(word[:], r.take(size))
-	return binary.LittleEndian.Uint64(word[:])
-}
-
-func (r *packedReader) string() string { return r.take(r.uvarint()) }
-
-func (r *packedReader) token() Token {
-	return Token{uint32(r.fixed(4)), uint32(r.uvarint()), r.uvarint(), TableID(r.uvarint()), r.uvarint()}
+func readToken(r *runstore.Reader) Token {
+	return Token{r.Fixed32(), uint32(r.Uvarint()), r.Uvarint(), TableID(r.Uvarint()), r.Uvarint()}
 }

@@ -102,7 +102,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		c.epoch++
 	}
 	c.noteOptions(t, spec.GetFormatOptions())
-	t.spec = spec
+	t.setSpec(spec)
 	if !routine {
 		t.rememberAlter(fingerprint)
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -9,17 +10,18 @@ import (
 
 // Apply applies an entry and returns an outcome for each command. Commands have passed Check.
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
+	c.prefetchOwn()
+	outcomes := make([]*wire.Outcome, 0, len(e.GetCommands()))
 	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
-	outcomes := make([]*wire.Outcome, len(e.GetCommands()))
-	var w warmer
-	for i, cmd := range e.GetCommands() {
-		if i%warmBatch == 0 {
-			for _, next := range e.Commands[i:min(i+warmBatch, len(e.Commands))] {
-				w.note(next.GetResult())
-			}
-			c.warm(&w)
+	var b batch
+	for commands := range slices.Chunk(e.GetCommands(), batchSize) {
+		for _, cmd := range commands {
+			b.add(cmd.Step())
 		}
-		outcomes[i] = c.apply(cmd)
+		steps := c.prefetch(&b)
+		for i := range steps {
+			outcomes = append(outcomes, c.applyStep(&steps[i]))
+		}
 	}
 	c.endEntry()
 	return outcomes
@@ -28,21 +30,53 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 // Replay is Apply for a replica that answers nobody, and so need not make the commonest outcomes.
 // It returns how many commands it applied. The state is of no use after an error.
 func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
+	c.prefetchOwn()
 	c.replaying = true
 	c.beginEntry(e.TimeMs, e.AgeMs)
-	var w warmer
-	for cmd := range e.Commands {
-		if commands%warmBatch == 0 {
-			w.note(cmd.GetResult())
-			e.Peek(warmBatch-1, w.note)
-			c.warm(&w)
+	var b batch
+	for e.More() {
+		if err := c.readBatch(e, &b); err != nil {
+			return commands, err
 		}
-		c.apply(cmd)
-		commands++
+		steps := c.prefetch(&b)
+		for i := range steps {
+			c.applyStep(&steps[i])
+		}
+		commands += len(steps)
 	}
 	c.endEntry()
 	c.replaying = false
-	return commands, e.Err()
+	return commands, nil
+}
+
+func (c *Catalog) readBatch(e *wire.EntryReader, b *batch) error {
+	if c.grants == nil {
+		c.grants = make([]wire.Grant, batchSize)
+	}
+	for spare := c.grants; e.More() && b.size < batchSize; {
+		step, err := e.Next(&spare[0])
+		if err != nil {
+			return err
+		}
+		if step.Grant != nil {
+			spare = spare[1:]
+		}
+		b.add(step)
+	}
+	return nil
+}
+
+func (c *Catalog) applyStep(s *step) *wire.Outcome {
+	if s.Other.GetStamp() == nil && s.Other.GetBackup() == nil {
+		c.activity++
+	}
+	switch {
+	case s.Result != "":
+		return c.commit(s.Owner, &s.result)
+	case s.Grant != nil:
+		return c.grant(s.Owner, s.Grant)
+	}
+	return c.apply(s.Other)
 }
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
@@ -50,7 +84,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.checkpointBefore(timeMs)
 	c.timeMs = max(c.timeMs, timeMs)
 	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
-	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), c.blocks.oldestBlock())
+	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), &c.blocks)
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()
 	c.tidyBudget = tidyRunsPerEntry
@@ -64,14 +98,7 @@ func (c *Catalog) endEntry() {
 }
 
 func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
-	if cmd.GetStamp() == nil && cmd.GetBackup() == nil {
-		c.activity++
-	}
 	switch op := cmd.GetOp().(type) {
-	case *wire.Command_Result:
-		return c.commit(cmd.GetOwner(), op.Result)
-	case *wire.Command_Grant:
-		return c.grant(cmd.GetOwner(), op.Grant)
 	case *wire.Command_Renew:
 		return c.renew(cmd.GetOwner(), op.Renew)
 	case *wire.Command_Release:

@@ -103,7 +103,7 @@ func (c *Catalog) KeptOpenBy(counter uint64) uint64 {
 
 // isUnspent is for a counter in an open block.
 func (c *Catalog) isUnspent(counter uint64) bool {
-	return c.leases.byCounter[counter] == nil && c.verdicts.lookUp(counter).end() == endUnknown
+	return c.leases.find(counter) == nil && c.verdicts.lookUp(counter).end() == endUnknown
 }
 
 func checkTakeBlock(req *tampv1.TakeBlockRequest) error {
@@ -132,30 +132,30 @@ func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Ou
 
 // leaseOfUnspent returns an unspent token as a lease that is in no index, and lasts until the next call.
 // If the token can begin no ingest in its table, it closes the token and returns the answer instead.
-func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token *tampv1.Token) (*lease, *wire.Outcome) {
+func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lease, *wire.Outcome) {
 	if wire.CredentialOf(b.owner) != owner {
 		return nil, notOwner()
 	}
-	if token.GetCounter() == b.counter || token.GetTableId() == 0 {
+	if token.Counter == b.counter || token.Table == 0 {
 		return nil, invalid("the token is a block's own, or is from a block and names no table")
 	}
-	t := c.tables[TableID(token.GetTableId())]
-	c.spending = lease{counter: token.GetCounter(), kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
+	t := c.tables.Get(token.Table)
+	c.spending = lease{counter: token.Counter, kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
 	var reason string
 	switch {
 	case t == nil || t.dropped:
 		reason = "the table was dropped"
-	case token.GetRevision() < t.optionsRevision || token.GetRevision() > t.revision:
+	case token.Revision < t.optionsRevision || token.Revision > t.revision:
 		reason = "the table's format options have changed since the ingest's files were written"
 	case t.importing || t.exported:
 		reason = t.noWrites()
 	default:
 		return &c.spending, nil
 	}
-	c.verdicts.record(token.GetCounter(), lateVerdict, c.timeMs)
+	c.verdicts.record(token.Counter, lateVerdict, c.timeMs)
 	c.spend(b)
-	if t != nil || c.forgotten(TableID(token.GetTableId())) {
-		c.suspects.Insert(TableID(token.GetTableId()))
+	if t != nil || c.forgotten(token.Table) {
+		c.suspects.Insert(token.Table)
 	}
 	return nil, verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 }
@@ -251,7 +251,7 @@ func (o openTokens) has(counter uint64) bool {
 }
 
 func (c *Catalog) openTokens() (o openTokens) {
-	for _, l := range c.leases.byDeadline {
+	for l := range c.leases.all {
 		if l.kind != wire.LeaseKind_LEASE_KIND_PIN {
 			o.leases = append(o.leases, l.counter)
 		}

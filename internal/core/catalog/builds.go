@@ -19,6 +19,8 @@ const (
 type buildList struct {
 	names   []string
 	numbers map[string]uint64
+	// The number last found. Most jobs are of one build.
+	recent uint64
 }
 
 func (l *buildList) number(name string) uint64 {
@@ -35,9 +37,12 @@ func (l *buildList) number(name string) uint64 {
 
 // numberBuild returns the number by which a new run of a table names a build.
 func (c *Catalog) numberBuild(t *Table, name string) uint64 {
-	number := c.builds.number(name)
-	t.builds = c.builds.names
-	return number
+	l := &c.builds
+	if l.recent == noBuild || l.names[l.recent-1] != name {
+		l.recent = l.number(name)
+	}
+	t.builds = l.names
+	return l.recent
 }
 
 func buildName(number uint64, names []string) string {

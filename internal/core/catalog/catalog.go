@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -60,7 +61,7 @@ type Catalog struct {
 	placement      *tampv1.Placement // Only in shard 0.
 	epoch          uint64            // See Epoch.
 
-	tables   map[TableID]*Table // Dropped ones too.
+	tables   flatmap.Map[TableID, *Table] // Dropped ones too.
 	byName   map[string]*Table
 	leases   leaseSet
 	blocks   blockSet
@@ -89,7 +90,6 @@ type Catalog struct {
 	tidied         []byte                     // Scratch.
 	slabPool       runstore.Pool
 	suspects       btree.Set[TableID]
-	ranking        ranking
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
 	failingJobs    int64
 	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
@@ -99,13 +99,14 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
-	replaying      bool        // Nobody reads the outcomes of the entry being applied.
-	runs, newRuns  []Run       // Scratch.
-	files          []File      // Scratch.
-	buf            []byte      // Scratch.
-	leavingRuns    leavingRuns // Scratch.
-	result         wire.Result // Scratch.
-	spending       lease       // Scratch.
+	replaying      bool         // Nobody reads the outcomes of the entry being applied.
+	runs, newRuns  []Run        // Scratch.
+	files          []File       // Scratch.
+	buf            []byte       // Scratch.
+	leavingRuns    leavingRuns  // Scratch.
+	grants         []wire.Grant // Scratch.
+	spending       lease        // Scratch.
+	ranking        ranking
 }
 
 type gauges struct {
@@ -121,15 +122,11 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 		clusterVersion: 1,
 		totals:         &wire.Totals{},
 		level:          wire.BaseLevel,
-		tables:         map[TableID]*Table{},
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},
-		leases:         newLeaseSet(),
 		blocks:         newBlockSet(),
-		slabPool:       runstore.NewPool(),
 		waiting:        map[JobID]*Job{},
-		verdicts:       verdictMemory{pages: map[uint64]*verdictPage{}},
 		dueGarbage:     newTimedSet(),
 		blockedGarbage: newTimedSet(),
 		spent:          newTimedSet(),
@@ -179,7 +176,7 @@ func (c *Catalog) Settings() *tampv1.Settings { return c.settings }
 func (c *Catalog) Table(name string) *Table { return c.byName[name] }
 
 // TableByID returns a table, dropped or not, or nil.
-func (c *Catalog) TableByID(id TableID) *Table { return c.tables[id] }
+func (c *Catalog) TableByID(id TableID) *Table { return c.tables.Get(id) }
 
 // TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
 func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {

@@ -7,57 +7,51 @@ import (
 )
 
 // commit judges one result. Nothing changes unless all of it is sound.
-func (c *Catalog) commit(owner uint64, packed string) *wire.Outcome {
-	result := &c.result
-	if err := result.Unpack(packed); err != nil {
-		return invalid("the result cannot be read: %v", err)
-	}
-	l, earlier, answer := c.findLease(owner, result.GetToken())
+func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
+	l, earlier, answer := c.findLease(owner, result.Token)
 	switch {
-	case earlier.end() == endCommitted && earlier.fingerprint != result.GetFingerprint():
+	case earlier.end() == endCommitted && earlier.fingerprint != result.Fingerprint:
 		return invalid("the token was already committed with other outputs")
 	case l == nil:
 		return answer
 	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
 		return invalid("a pin has nothing to commit")
-	case result.GetFault() != "":
-		return invalid("%s", result.GetFault())
+	case result.Rare.GetFault() != "":
+		return invalid("%s", result.Rare.GetFault())
 	}
 	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
-	if in := (folder{result.GetRoot(), TableID(result.GetTable())}); in.table != 0 && in != l.table.folder {
+	if in := (folder{result.Root, result.Table}); in.table != 0 && in != l.table.folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
 	}
-	commit := c.commitIngest
-	if l.job != nil {
-		commit = c.commitAttempt
-	} else if result.GetReplaces() != "" {
-		commit = c.commitReplacement
+	var fault *wire.Outcome
+	switch {
+	case l.job != nil:
+		fault = c.commitAttempt(l, result, from)
+	case result.Rare.GetReplaces() != "":
+		fault = c.commitReplacement(l, result, from)
+	default:
+		fault = c.commitIngest(l, result, from)
 	}
-	if fault := commit(l, result, from); fault != nil {
+	if fault != nil {
 		return fault
 	}
-	c.closeLease(l, committedVerdict(l.table.version, result.GetFingerprint()))
+	c.closeLease(l, committedVerdict(l.table.version, result.Fingerprint))
 	if c.replaying {
 		return nil
 	}
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_COMMITTED, l.table.version, "")
 }
 
-func dropped(d *tampv1.Drops) bool {
-	return d.GetOverwritten() != 0 || d.GetTombstones() != 0 || d.GetDigest() != 0 || d.GetColumnDigest() != 0
-}
-
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
-	j, t, packed := l.job, l.table, req.GetRuns()
-	runstore.Prefetch(j.inputs)
+	j, t, packed := l.job, l.table, req.Runs
 	in, out := c.leaving(j.inputs), sumRuns(packed)
 	switch {
 	case out.runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.runs)
-	case req.GetProducer() != "" || req.GetReplaces() != "" || req.GetReplace() != nil:
+	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
 		return invalid("only an ingest has a producer, or a path or cells to replace")
 	}
-	if fault := checkConservation(j, &in.contents, &out, req.GetDrops()); fault != nil {
+	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil {
 		return fault
 	}
 
@@ -87,17 +81,8 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 		c.commitPart(j, output, files)
 		return
 	}
-	facts, adjacent := Facts{TombstoneMs: runstore.Never}, j.adjacentThrough()
-	for run := range runstore.Each(j.inputs) {
-		of := run.Facts()
-		facts.TakeRows(of)
-		if run.Position == output.Position {
-			facts.First = of.First
-		}
-		if run.Position <= adjacent {
-			facts.Last = of.Last
-		}
-	}
+	facts := in.facts
+	facts.Last = j.lastAdjacentNumber(facts.Last)
 	c.buf = t.appendLive(c.buf[:0], output, facts, files)
 	c.observer.Freed(t, j.spans[0], c.replaceRuns(t, j.spans[0], c.buf))
 	for _, s := range j.spans[1:] {
@@ -105,16 +90,15 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 	}
 }
 
-// adjacentThrough returns the position of the last input that no other run parts from the first. The output takes the
-// numbers up to there. Only a job that an own planner submitted has several spans, and the runs between them may have
+// lastAdjacentNumber returns the last number of the last input that no other run parts from the first. The output takes
+// the numbers up to there. Only a job that an own planner submitted has several spans, and the runs between them may have
 // gone since. A replica that loaded the job after that has fewer spans, so this goes by the runs that are live now.
-func (j *Job) adjacentThrough() Position {
-	through := j.spans[0].Last
-	for _, s := range j.spans[1:] {
-		if len(j.Table.Around(Span{Cell: s.Cell, First: through + 1, Last: s.First - 1}, 0, nil)) > 0 {
-			break
+func (j *Job) lastAdjacentNumber(ofLastInput uint64) uint64 {
+	for i, s := range j.spans[1:] {
+		before := j.spans[i]
+		if len(j.Table.Around(Span{Cell: s.Cell, First: before.Last + 1, Last: s.First - 1}, 0, nil)) > 0 {
+			return j.Table.Around(before.LastPlace().Span(), 0, nil)[0].Facts().Last
 		}
-		through = s.Last
 	}
-	return through
+	return ofLastInput
 }

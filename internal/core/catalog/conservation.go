@@ -3,7 +3,6 @@ package catalog
 import (
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // contents is what some runs hold.
@@ -52,14 +51,14 @@ func (sum *contents) count(run *Run, visit *leavingRuns) {
 }
 
 // checkConservation catches a skipped, cut or repeated input. It cannot catch a worker that lies.
-func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Outcome {
-	droppedRows := drops.GetOverwritten() + drops.GetTombstones()
+func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcome {
+	droppedRows := drops.Overwritten + drops.Tombstones
 	switch {
-	case dropped(drops) && j.Table.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY:
+	case drops != (wire.Drops{}) && !j.Table.NewestWins():
 		return invalid("an append-only table drops no rows")
-	case drops.GetTombstones() > 0 && !j.mayDropTombstones:
+	case drops.Tombstones > 0 && !j.mayDropTombstones:
 		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
-	case drops.GetOverwritten() > 0 && out.rows+drops.GetTombstones() == 0:
+	case drops.Overwritten > 0 && out.rows+drops.Tombstones == 0:
 		return invalid("rows are said to be overwritten, but no newer row is left to have overwritten them")
 	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
 		return invalid("the outputs have keys outside the inputs' range")
@@ -67,9 +66,9 @@ func checkConservation(j *Job, in, out *contents, drops *tampv1.Drops) *wire.Out
 		return invalid("an output has no digest, though every input has one")
 	case out.rows+droppedRows != in.rows:
 		return invalid("rows do not add up: %d in, %d out and %d dropped", in.rows, out.rows, droppedRows)
-	case in.allHave(runstore.HasDigest) && out.allHave(runstore.HasDigest) && out.digest+drops.GetDigest() != in.digest:
+	case in.allHave(runstore.HasDigest) && out.allHave(runstore.HasDigest) && out.digest+drops.Digest != in.digest:
 		return invalid("row digests do not add up: the outputs and drops are not the inputs' rows")
-	case in.allHave(runstore.HasColumnDigest) && out.allHave(runstore.HasColumnDigest) && out.columnDigest+drops.GetColumnDigest() != in.columnDigest:
+	case in.allHave(runstore.HasColumnDigest) && out.allHave(runstore.HasColumnDigest) && out.columnDigest+drops.ColumnDigest != in.columnDigest:
 		return invalid("column digests do not add up: the outputs and drops are not the inputs' rows")
 	}
 	return nil

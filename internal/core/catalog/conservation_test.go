@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -59,7 +60,7 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 			return new(sumRuns(string(appendRuns(nil, []*tampv1.Run{{Files: []*tampv1.File{f}}}, 0))))
 		}
 		job := &Job{Table: &Table{}}
-		if fault := checkConservation(job, side(c.in), side(c.out), nil); (fault == nil) != c.valid {
+		if fault := checkConservation(job, side(c.in), side(c.out), wire.Drops{}); (fault == nil) != c.valid {
 			t.Errorf("digests %v in and %v out: the verdict is {%v}", c.in, c.out, fault)
 		}
 	}
@@ -67,10 +68,10 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 
 func TestOverwrittenRowsNeedASurvivor(t *testing.T) {
 	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{size: size{rows: 2}, lacking: ^runstore.FileFlags(0)}
-	if checkConservation(job, in, &contents{}, &tampv1.Drops{Overwritten: 2}) == nil {
+	if checkConservation(job, in, &contents{}, wire.Drops{Overwritten: 2}) == nil {
 		t.Error("every row was overwritten, by none")
 	}
-	if fault := checkConservation(job, in, &contents{}, &tampv1.Drops{Overwritten: 1, Tombstones: 1}); fault != nil {
+	if fault := checkConservation(job, in, &contents{}, wire.Drops{Overwritten: 1, Tombstones: 1}); fault != nil {
 		t.Errorf("a row and its tombstone could not both go: %v", fault)
 	}
 }

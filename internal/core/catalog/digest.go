@@ -59,10 +59,11 @@ func (l *lease) digest() uint64 {
 	return mix(l.counter, uint64(l.kind), uint64(l.table.table), l.owner)
 }
 
-// Digest returns a digest of the replicated state. It visits the tables that changed since the last call.
-func (c *Catalog) Digest() uint64 {
+// visitChanged brings the tables' digests and their ranking up to date. Doing that at each change would cost every commit.
+func (c *Catalog) visitChanged() {
 	d := &c.digests
 	for _, t := range d.changed {
+		c.ranking.update(t)
 		d.tables -= t.digested
 		t.digested, t.undigested = 0, false
 		if !c.forgotten(t.table) {
@@ -71,6 +72,12 @@ func (c *Catalog) Digest() uint64 {
 		d.tables += t.digested
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
+}
+
+// Digest returns a digest of the replicated state. It visits the tables that changed since the last call.
+func (c *Catalog) Digest() uint64 {
+	c.visitChanged()
+	d := &c.digests
 	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
 		c.lastTable, uint64(c.lastJob), c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
 }

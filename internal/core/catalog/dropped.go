@@ -28,7 +28,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.
 // Pins stay open.
 func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
-	t := c.tables[TableID(req.GetId())]
+	t := c.tables.Get(TableID(req.GetId()))
 	if t == nil || t.spec.GetName() != req.GetTable() {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
@@ -86,9 +86,9 @@ func (c *Catalog) forgetSpentTables() {
 			return
 		}
 		c.spent.Delete(next)
-		t := c.tables[TableID(next.id)]
+		t := c.tables.Get(TableID(next.id))
 		c.touch(t)
-		delete(c.tables, t.table)
+		c.tables.Delete(t.table)
 		c.tablesInOrder.Delete(t.table)
 		c.images.Delete(t.table)
 		c.forgottenTable = max(c.forgottenTable, t.table)
@@ -100,12 +100,12 @@ func (c *Catalog) forgetSpentTables() {
 
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
 func (c *Catalog) forgotten(id TableID) bool {
-	return c.tables[id] == nil && ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
+	return c.tables.Get(id) == nil && ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
 func (c *Catalog) imageOf(id TableID) *Image {
-	if t := c.tables[id]; t != nil {
+	if t := c.tables.Get(id); t != nil {
 		return t.Image()
 	}
 	if c.forgotten(id) {

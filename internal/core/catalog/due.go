@@ -33,7 +33,7 @@ type Removal struct {
 }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	// A run that replaced others is never in a slab.
+	t.runs.FlushMerged() // Outputs are looked for in the tree.
 	g := &Garbage{image: t.imageOfPages(), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
 		g.oldestPin = pin
@@ -56,7 +56,7 @@ func (c *Catalog) DueGarbage(limit int) []*Garbage {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
-		if t := c.tables[TableID(head.id)]; t.garbageBlocked() {
+		if t := c.tables.Get(TableID(head.id)); t.garbageBlocked() {
 			blocked = append(blocked, head)
 		} else {
 			due = append(due, c.garbageOf(t))

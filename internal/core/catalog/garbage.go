@@ -32,6 +32,8 @@ func (c *Catalog) indexGarbage(t *Table) {
 type leavingRuns struct {
 	contents
 	packed string
+	// What a run that takes all their rows inherits.
+	facts Facts
 	// The files that become garbage now, as a record has them. The others are in a backup.
 	names                 []byte
 	garbage, garbageBytes uint64
@@ -44,8 +46,14 @@ func (c *Catalog) leaving(packed string) *leavingRuns {
 }
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
-	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds}
+	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds, facts: Facts{TombstoneMs: runstore.Never}}
 	for run := range runstore.Each(packed) {
+		of := run.Facts()
+		l.facts.TakeRows(of)
+		if l.runs == 0 {
+			l.facts.First = of.First
+		}
+		l.facts.Last = of.Last
 		l.count(run, l)
 	}
 	return l
@@ -97,7 +105,7 @@ func (c *Catalog) endGarbage(t *Table, record []byte) {
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
-	t := c.tables[TableID(req.GetTable())]
+	t := c.tables.Get(TableID(req.GetTable()))
 	if t == nil && !c.forgotten(TableID(req.GetTable())) {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}

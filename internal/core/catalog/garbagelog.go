@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,7 +22,7 @@ const garbageChunkBytes = 64 << 10
 type garbageLog struct {
 	chunks    []string
 	tail      string // The chunk being written: the end of builder, whose start may have been collected.
-	builder   *strings.Builder
+	builder   strings.Builder
 	collected uint64 // The number of the last record taken off the front.
 	last      uint64 // The number of the last record.
 	held      []*wire.HeldGarbage
@@ -80,24 +81,20 @@ func (g *garbageLog) records(yield func(uint64, string) bool) {
 }
 
 func (g *garbageLog) append(record []byte) {
-	if len(g.tail)+len(record) > garbageChunkBytes && g.tail != "" {
-		g.chunks, g.tail, g.builder = append(g.chunks, g.tail), "", nil
-	}
-	size := len(g.tail) + len(record)
-	if g.builder == nil || g.builder.Cap()-g.builder.Len() < len(record) {
-		g.builder = new(strings.Builder)
-		if len(g.chunks) > 0 {
-			g.builder.Grow(garbageChunkBytes) // The table is busy, so it will fill this one too.
-		} else {
-			g.builder.Grow(min(size+len(g.tail)/2, garbageChunkBytes))
+	if g.builder.Cap()-g.builder.Len() < len(record) {
+		// Each chunk is a quarter of the waiting records, so that a quiet table wastes little and a busy one seldom allocates.
+		waiting := int(min(g.last-g.collected, garbageChunkBytes)) * len(record)
+		if g.tail != "" {
+			g.chunks, g.tail = append(g.chunks, g.tail), ""
 		}
-		g.builder.WriteString(g.tail)
+		g.builder.Reset()
+		g.builder.Grow(max(len(record), min(waiting/4, garbageChunkBytes)))
 	}
 	g.builder.Write(record)
-	g.tail = g.builder.String()[g.builder.Len()-size:]
+	g.tail = g.builder.String()[g.builder.Len()-len(g.tail)-len(record):]
 	g.last++
-	added := runstore.NewReader(g.tail[size-len(record):])
-	g.sum += xxhash.Sum64String(added.Text())
+	_, lengthBytes := binary.Uvarint(record)
+	g.sum += xxhash.Sum64(record[lengthBytes:])
 }
 
 // trim takes the records up to a number off the front, and yields them.
@@ -121,7 +118,8 @@ func (g *garbageLog) trim(through uint64, yield func(uint64, string)) {
 	g.chunks = kept
 	g.tail = cut(g.tail)
 	if g.tail == "" {
-		g.tail, g.builder = "", nil // An empty part of a string still holds all of it.
+		g.tail = "" // An empty part of a string still holds all of it.
+		g.builder.Reset()
 	}
 }
 

@@ -23,7 +23,6 @@ var (
 // imports is a table's state that only imports give it.
 type imports struct {
 	importedRuns uint64
-	importing    bool
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbageLog
 }
@@ -153,7 +152,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {
 		return c.undoImport(outcome.GetTable())
 	}
-	t := c.tables[TableID(req.GetId())]
+	t := c.tables.Get(TableID(req.GetId()))
 	c.touch(t)
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {

@@ -62,8 +62,8 @@ func TestAnUndoneImportLeavesNothingToDelete(t *testing.T) {
 	id := c.Table("t").ID()
 	undo := &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(id), Undo: true}}}
 	submit(c, oldRun(0), oldRun(1))
-	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.tables[id].Info().GetGarbageFiles() != 0 {
-		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.tables[id].Info())
+	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.tables.Get(id).Info().GetGarbageFiles() != 0 {
+		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.tables.Get(id).Info())
 	}
 	c = reloaded(t, c)
 	again := applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "g"}}}})

@@ -39,8 +39,8 @@ func (c *Catalog) closeIngests(t *Table) {
 // commitIngest returns nil if it added the result's runs, and otherwise the answer.
 func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	t := l.table
-	replay := req.GetProducer() != "" && req.GetSequence() <= t.Sequence(req.GetProducer())
-	for run := range runstore.Each(req.GetRuns()) {
+	replay := req.Producer != "" && req.Sequence <= t.Sequence(req.Producer)
+	for run := range runstore.Each(req.Runs) {
 		if run.Bytes == 0 {
 			return invalid("a run has no files")
 		}
@@ -49,16 +49,16 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
-	if restorer := t.spec.GetRestoring(); restorer != "" && req.GetProducer() != restorer {
+	if t.rules.restoring && req.Producer != t.spec.GetRestoring() {
 		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
 	}
-	if dropped(req.GetDrops()) {
+	if req.Drops != (wire.Drops{}) {
 		return invalid("an ingest has no inputs, so it can drop no rows")
 	}
 	if answer := c.judgeSequence(l, req); answer != nil {
 		return answer
 	}
-	if r := req.GetReplace(); r != nil {
+	if r := req.Rare.GetReplace(); r != nil {
 		if answer := t.judgeReplacement(r); answer != nil {
 			return c.refuseForGood(l, req, answer)
 		}
@@ -71,8 +71,8 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	}
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
-	c.addRuns(t, req.GetRuns(), from)
-	if req.GetReplace() != nil {
+	c.addRuns(t, req.Runs, from)
+	if req.Rare.GetReplace() != nil {
 		t.runs.FlushAll() // The collector looks for these runs in the tree.
 	}
 	return nil
@@ -101,7 +101,7 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	// A result's files are packed just as a live run's are, when they all have its maker.
 	_, files := run.Open()
 	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), files.Rest()...), 0)
-	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts, int(t.spec.GetPolicy().GetFanIn()))
+	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts)
 
 	total := t.size
 	total.add(run, &facts)

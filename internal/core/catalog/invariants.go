@@ -31,8 +31,8 @@ func (c *Catalog) Check() error {
 	if jobs := len(c.allJobs()); int64(jobs) != sum.jobs {
 		return fmt.Errorf("%d jobs run or wait, but %d hold runs", jobs, sum.jobs)
 	}
-	for _, l := range c.leases.byDeadline {
-		if c.leases.byCounter[l.counter] != l || c.verdicts.lookUp(l.counter).end() != endUnknown {
+	for l := range c.leases.all {
+		if c.leases.find(l.counter) != l || c.verdicts.lookUp(l.counter).end() != endUnknown {
 			return fmt.Errorf("lease %d is both open and closed", l.counter)
 		}
 	}

@@ -32,6 +32,11 @@ type Job struct {
 	// Set for a part of a merge. Its inputs may then be only some files of their runs, and the merge holds the runs.
 	merge *Merge
 	part  *wire.Part
+
+	// Room for what an ordinary job points to, so that it is one allocation, which can be prefetched whole.
+	ownLease     lease
+	ownSpan      [1]Span
+	ownPositions [defaultFanIn]Position
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.
@@ -112,7 +117,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	if earlier := c.Granted(owner, claim); earlier != nil {
 		return earlier
 	}
-	t := c.tables[TableID(g.GetTable())]
+	t := c.tables.Get(TableID(g.GetTable()))
 	if t == nil || !t.Merging() || Blocked(c.settings, g.GetBuild()) {
 		return NoJob()
 	}
@@ -121,11 +126,11 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	case g.GetJob() != 0:
 		j = c.waiting[JobID(g.GetJob())]
 		delete(c.waiting, JobID(g.GetJob()))
-	case t.spec.GetPolicy().GetOwnPlanner():
+	case t.rules.ownPlanner:
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:
-		j = c.reserve(t, c.lastJob+1, cell, wire.Convert[Position](g.GetPositions()))
+		j = c.reserve(t, c.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*defaultFanIn), g.GetPositions()))
 	}
 	if j == nil {
 		return NoJob()
@@ -133,7 +138,8 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	j.attempts++
 	j.grantedMs = c.timeMs
 	j.worker, j.build = g.GetWorker(), g.GetBuild()
-	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim})
+	j.ownLease = lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim}
+	return c.openLease(&j.ownLease)
 }
 
 // reserve makes a job of the runs at some positions. It returns nil unless they are all live and
@@ -163,8 +169,9 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 		return nil
 	}
 
-	j := &Job{ID: id, Table: t, positions: positions, mayDropTombstones: newestWins && parts[0].first == 0}
-	c.hold(t, positions)
+	j := &Job{ID: id, Table: t, mayDropTombstones: newestWins && parts[0].first == 0}
+	j.positions, j.spans = append(j.ownPositions[:0], positions...), j.ownSpan[:0]
+	c.hold(t, j.positions)
 	for _, p := range parts {
 		j.inputs += runstore.Join(runs[p.first:p.end])
 		for i := p.first; i < p.end; i++ {
@@ -205,7 +212,9 @@ func (c *Catalog) endJob(j *Job) {
 	last := len(t.jobList) - 1
 	t.jobList[j.listed], t.jobList[last].listed = t.jobList[last], j.listed
 	t.jobList = slices.Delete(t.jobList, last, last+1)
-	delete(c.waiting, j.ID)
+	if j.lease == nil {
+		delete(c.waiting, j.ID)
+	}
 	c.countJob(j, -1)
 }
 

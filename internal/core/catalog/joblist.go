@@ -37,7 +37,7 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 
 // eachJob yields every job, in no order.
 func (c *Catalog) eachJob(yield func(*Job) bool) {
-	for _, l := range c.leases.byDeadline {
+	for l := range c.leases.all {
 		if l.job != nil && !yield(l.job) {
 			return
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"container/heap"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -24,28 +23,17 @@ type lease struct {
 	job        *Job
 	claim      ClaimID
 	block      *block // Set for an unspent token, whose lease is in no index.
-	heapIndex  int
-	refused    []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
-}
-
-// A leaseSet finds the open leases by counter, by claim and by deadline.
-type leaseSet struct {
-	byCounter  map[uint64]*lease
-	byClaim    map[ClaimID]*lease
-	byDeadline leaseHeap
-	holders    holders
-}
-
-func newLeaseSet() leaseSet {
-	return leaseSet{byCounter: map[uint64]*lease{}, byClaim: map[ClaimID]*lease{}}
+	// The next lease whose claim has the same hash.
+	sameHash *lease
+	refused  []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
 }
 
 // OpenLeases returns the number of open leases.
-func (c *Catalog) OpenLeases() int { return len(c.leases.byDeadline) }
+func (c *Catalog) OpenLeases() int { return c.leases.byCounter.Len() }
 
 // Overdue returns the counters of the leases and blocks whose deadline is at or before a time, rising.
 func (c *Catalog) Overdue(timeMs int64) []uint64 {
-	counters := c.leases.byDeadline.appendOverdue(nil, 0, timeMs)
+	counters := c.leases.overdue(timeMs)
 	c.blocks.byDeadline.Scan(func(b timed) bool {
 		if b.timeMs <= timeMs {
 			counters = append(counters, b.id)
@@ -58,7 +46,7 @@ func (c *Catalog) Overdue(timeMs int64) []uint64 {
 
 // TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
 func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
-	if l := c.leases.byCounter[token.Counter]; l != nil {
+	if l := c.leases.find(token.Counter); l != nil {
 		return l.table.table, l.job != nil
 	}
 	return token.Table, false
@@ -66,7 +54,7 @@ func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
 
 // Granted returns the open lease that a claim already has, or nil.
 func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
-	l := c.leases.byClaim[claim]
+	l := c.leases.findClaim(claim)
 	if l == nil {
 		return nil
 	}
@@ -83,7 +71,9 @@ func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
 	if cmd.GetResult() == "" || token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
 		return nil
 	}
-	return c.commit(0, cmd.GetResult())
+	var result wire.Result
+	result.Unpack(cmd.GetResult())
+	return c.commit(0, &result)
 }
 
 func (c *Catalog) openLease(l *lease) *wire.Outcome {
@@ -99,13 +89,10 @@ func (c *Catalog) openLease(l *lease) *wire.Outcome {
 }
 
 func (c *Catalog) addLease(l *lease) {
-	c.leases.byCounter[l.counter] = l
-	c.leases.holders.add(l, 1)
+	c.leases.add(l)
 	c.digests.leases += l.digest()
-	heap.Push(&c.leases.byDeadline, l)
 	if l.job != nil {
 		l.job.lease = l
-		c.leases.byClaim[l.claim] = l
 	}
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		l.table.pins.Insert(l.counter)
@@ -121,13 +108,10 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 		c.spend(l.block)
 		return
 	}
-	delete(c.leases.byCounter, l.counter)
-	c.leases.holders.add(l, -1)
+	c.leases.remove(l)
 	c.digests.leases -= l.digest()
-	heap.Remove(&c.leases.byDeadline, l.heapIndex)
 	if l.job != nil {
 		l.job.lease = nil
-		delete(c.leases.byClaim, l.claim)
 	}
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		l.table.pins.Delete(l.counter)
@@ -168,16 +152,16 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 }
 
 // findLease returns a token's open lease, or else what to answer.
-func (c *Catalog) findLease(owner uint64, token *tampv1.Token) (*lease, verdict, *wire.Outcome) {
-	counter := token.GetCounter()
-	current := token.GetIncarnation() == c.Incarnation()
+func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *wire.Outcome) {
+	counter := token.Counter
+	current := token.Incarnation == c.Incarnation()
 	switch {
-	case !current && slices.Contains(c.incarnations, token.GetIncarnation()):
+	case !current && slices.Contains(c.incarnations, token.Incarnation):
 		return nil, verdict{}, verdict{}.outcome()
-	case !current || token.GetShard() != c.shard || counter == 0 || counter > c.lastCounter:
+	case !current || token.Shard != c.shard || counter == 0 || counter > c.lastCounter:
 		return nil, verdict{}, invalid("this cluster never issued the token")
 	}
-	l := c.leases.byCounter[counter]
+	l := c.leases.find(counter)
 	if l == nil {
 		v := c.verdicts.lookUp(counter)
 		if b := c.blocks.find(counter); b != nil && v.end() == endUnknown {
@@ -209,7 +193,7 @@ func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wi
 
 // renew also accepts a lease past its deadline: only an Expire ends one.
 func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
-	l, _, answer := c.findLease(owner, req.GetToken())
+	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
 	if l == nil {
 		return answer
 	}
@@ -225,7 +209,7 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 	}
 	l.deadlineMs = c.timeMs + l.durationMs
-	heap.Fix(&c.leases.byDeadline, l.heapIndex)
+	c.leases.noteDeadline(l)
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_RENEWED, 0, "")
 }
 
@@ -233,7 +217,7 @@ func (c *Catalog) release(owner uint64, req *tampv1.ReleaseRequest) *wire.Outcom
 	if answer, isBlock := c.releaseBlock(owner, req.GetToken()); isBlock {
 		return answer
 	}
-	l, _, answer := c.findLease(owner, req.GetToken())
+	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
 	if l == nil {
 		return answer
 	}
@@ -243,7 +227,7 @@ func (c *Catalog) release(owner uint64, req *tampv1.ReleaseRequest) *wire.Outcom
 
 func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcome {
 	for _, call := range req.GetPolls() {
-		if l := c.leases.byClaim[ClaimID{req.GetSession(), call}]; l != nil && l.owner == owner {
+		if l := c.leases.findClaim(ClaimID{req.GetSession(), call}); l != nil && l.owner == owner {
 			c.abandon(l, nil)
 		}
 	}
@@ -251,7 +235,7 @@ func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcom
 }
 
 func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
-	if l := c.leases.byCounter[req.GetCounter()]; l != nil && l.deadlineMs <= c.timeMs {
+	if l := c.leases.find(req.GetCounter()); l != nil && l.deadlineMs <= c.timeMs {
 		c.totals.ExpiredLeases++
 		c.abandon(l, failure(expiryReason))
 	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {
@@ -267,42 +251,11 @@ func failure(reason string) *tampv1.ReleaseRequest {
 // leasesWhere returns the open leases that match, by rising counter.
 func (c *Catalog) leasesWhere(match func(*lease) bool) []*lease {
 	var found []*lease
-	for _, l := range c.leases.byDeadline {
+	for l := range c.leases.all {
 		if match(l) {
 			found = append(found, l)
 		}
 	}
 	slices.SortFunc(found, func(a, b *lease) int { return int(a.counter - b.counter) })
 	return found
-}
-
-type leaseHeap []*lease
-
-func (h leaseHeap) Len() int           { return len(h) }
-func (h leaseHeap) Less(i, j int) bool { return h[i].deadlineMs < h[j].deadlineMs }
-
-func (h leaseHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *leaseHeap) Push(x any) {
-	l := x.(*lease)
-	l.heapIndex = len(*h)
-	*h = append(*h, l)
-}
-
-func (h *leaseHeap) Pop() any {
-	last := len(*h) - 1
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return nil
-}
-
-func (h leaseHeap) appendOverdue(counters []uint64, i int, timeMs int64) []uint64 {
-	if i >= len(h) || h[i].deadlineMs > timeMs {
-		return counters
-	}
-	counters = h.appendOverdue(append(counters, h[i].counter), 2*i+1, timeMs)
-	return h.appendOverdue(counters, 2*i+2, timeMs)
 }

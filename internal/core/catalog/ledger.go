@@ -113,7 +113,7 @@ func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
 
 func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
 	which := "another table"
-	if t := c.tables[table]; (t != nil && t.dropped) || c.forgotten(table) {
+	if t := c.tables.Get(table); (t != nil && t.dropped) || c.forgotten(table) {
 		which = "a table that was since dropped"
 	}
 	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,

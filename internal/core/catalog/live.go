@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"github.com/quarrystone/tamp/internal/core/runstore"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A run of more files than this counts as full, whatever their size.
@@ -52,14 +51,11 @@ func (c *Catalog) newFiles(run *Run, by runstore.Maker, flags runstore.FileFlags
 }
 
 // NewestWins reports whether the table's rows can hide others.
-func (t *tableState) NewestWins() bool {
-	return t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
-}
+func (t *tableState) NewestWins() bool { return !t.rules.appendOnly }
 
 // TooLarge reports whether a run is too large for an ordinary job, in bytes or in metadata.
 func (t *tableState) TooLarge(bytes uint64, packedBytes int) bool {
-	p := t.spec.Policy
-	return bytes >= p.FullRunBytes || packedBytes*int(p.FanIn) > MaxJobPackedBytes
+	return bytes >= t.rules.fullRunBytes || packedBytes*int(t.rules.fanIn) > MaxJobPackedBytes
 }
 
 // Outweighs reports whether an old run is over some times the size of newer ones, by the table's merge rule.

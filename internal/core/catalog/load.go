@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,9 +67,7 @@ func Load(from io.Reader) (*Catalog, error) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
 	r.finishUpgrade(c)
-	slices.SortStableFunc(c.verdicts.full, func(a, b uint64) int {
-		return cmp.Compare(c.verdicts.pages[a].closedMs, c.verdicts.pages[b].closedMs)
-	})
+	slices.SortFunc(c.verdicts.full, timed.compare)
 	return c, nil
 }
 
@@ -144,7 +143,7 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 	r.message(saved)
 	var j *Job
 	m, _ := c.merges.Get(JobID(saved.GetMerge()))
-	switch t := c.tables[TableID(saved.GetTable())]; {
+	switch t := c.tables.Get(TableID(saved.GetTable())); {
 	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
 	case m != nil:
 		if r.merge != m {
@@ -168,12 +167,12 @@ func (c *Catalog) loadLease(r *snapshotReader) error {
 	saved := &wire.SavedLease{}
 	r.message(saved)
 	l := &lease{
-		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables[TableID(saved.GetTable())], owner: saved.GetOwner(),
+		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables.Get(TableID(saved.GetTable())), owner: saved.GetOwner(),
 		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
 		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
 		job: c.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
 	}
-	if l.table == nil || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.byCounter[l.counter] != nil {
+	if l.table == nil || l.counter == 0 || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.find(l.counter) != nil {
 		return fmt.Errorf("lease %d is repeated, or has no table or job", l.counter)
 	}
 	delete(c.waiting, JobID(saved.GetJob()))
@@ -185,7 +184,7 @@ func (m *verdictMemory) loadPage(r *snapshotReader) error {
 	saved := &wire.SavedVerdicts{}
 	r.message(saved)
 	words := saved.GetWords()
-	if len(words) != 2*verdictsPerPage || m.pages[saved.GetNumber()] != nil {
+	if len(words) != 2*verdictsPerPage || saved.GetNumber() == math.MaxUint64 || m.page(saved.GetNumber()) != nil {
 		return fmt.Errorf("verdict page %d is repeated or cut short", saved.GetNumber())
 	}
 	p := m.writable(saved.GetNumber())
@@ -197,7 +196,7 @@ func (m *verdictMemory) loadPage(r *snapshotReader) error {
 		}
 	}
 	if p.closed == verdictsPerPage {
-		m.full = append(m.full, p.number)
+		m.full = append(m.full, timed{p.closedMs, p.number})
 	}
 	return nil
 }

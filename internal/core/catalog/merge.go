@@ -129,7 +129,7 @@ func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
 }
 
 func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
-	m, t := c.Merge(JobID(step.GetMerge())), c.tables[TableID(step.GetTable())]
+	m, t := c.Merge(JobID(step.GetMerge())), c.tables.Get(TableID(step.GetTable()))
 	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
 		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
 	}
@@ -280,7 +280,7 @@ func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
 
 func (c *Catalog) loadMerges(merges []*wire.SavedMerge) error {
 	for _, saved := range merges {
-		t := c.tables[TableID(saved.GetTable())]
+		t := c.tables.Get(TableID(saved.GetTable()))
 		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(wire.Convert[Position](saved.GetPositions()), t.reserved.Has) {
 			return fmt.Errorf("merge %d holds runs that it cannot", saved.GetId())
 		}

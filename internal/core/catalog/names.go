@@ -89,11 +89,17 @@ func ShardOfTableID(id TableID) uint32 { return uint32(id & (MaxShards - 1)) }
 
 func (c *Catalog) tableID(number uint64) TableID { return TableID(number<<shardBits | uint64(c.shard)) }
 
-// validName reports whether a name is safe in a URL and as a file name on any store.
+// inNames has the bytes that a file's name may have. Comparing ranges instead would mispredict on most random names.
+var inNames = func() (allowed [256]bool) {
+	for _, b := range "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-" {
+		allowed[b] = true
+	}
+	return allowed
+}()
+
 func validName(name string) bool {
-	for _, b := range []byte(name) {
-		letter := 'a' <= b|0x20 && b|0x20 <= 'z'
-		if digit := '0' <= b && b <= '9'; !letter && !digit && b != '.' && b != '_' && b != '-' {
+	for i := range len(name) {
+		if !inNames[name[i]] {
 			return false
 		}
 	}

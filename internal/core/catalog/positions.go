@@ -1,40 +1,40 @@
 package catalog
 
-// Positions is a set of one table's positions. They are dense, and a job's are usually close
-// together, so it is a sparse bitmap that keeps the word last used at hand. The zero value is empty.
+import "github.com/quarrystone/tamp/internal/core/flatmap"
+
+// Positions is a set of one table's positions. They are dense, and a job's are usually close together, so it is
+// a sparse bitmap. The zero value is empty.
 type Positions struct {
-	words   map[Position]uint64
-	index   Position
-	word    uint64
-	changed bool
+	words flatmap.Map[Position, uint64]
 }
 
-func (s *Positions) turnTo(index Position) {
-	switch {
-	case !s.changed:
-	case s.word == 0:
-		delete(s.words, s.index)
-	case s.words == nil:
-		s.words = map[Position]uint64{s.index: s.word}
-	default:
-		s.words[s.index] = s.word
-	}
-	s.index, s.word, s.changed = index, s.words[index], false
+// bitOf returns the key of a position's word, which is never 0, and its bit there.
+func bitOf(position Position) (key Position, bit uint64) {
+	return position/64 + 1, 1 << (position % 64)
 }
 
 // Has reports whether a position is in the set.
 func (s *Positions) Has(position Position) bool {
-	if position/64 != s.index {
-		s.turnTo(position / 64)
-	}
-	return s.word>>(position%64)&1 != 0
+	key, bit := bitOf(position)
+	return s.words.Get(key)&bit != 0
 }
 
 // Set puts a position in the set or takes it out, and reports whether that changed the set.
 func (s *Positions) Set(position Position, in bool) bool {
-	if s.Has(position) == in {
+	key, bit := bitOf(position)
+	word := s.words.Get(key)
+	switch {
+	case (word&bit != 0) == in:
 		return false
+	case word == bit:
+		s.words.Delete(key)
+	default:
+		s.words.Set(key, word^bit)
 	}
-	s.word, s.changed = s.word^1<<(position%64), true
 	return true
+}
+
+func (s *Positions) prefetch(position Position) {
+	key, _ := bitOf(position)
+	s.words.Prefetch(key)
 }

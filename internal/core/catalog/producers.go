@@ -107,7 +107,7 @@ func (p producer) differenceOf(sequence uint64, replay summary) string {
 
 // judgeSequence returns nil if a result has no producer or is its producer's next, and otherwise the answer.
 func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
-	name, sequence := req.GetProducer(), req.GetSequence()
+	name, sequence := req.Producer, req.Sequence
 	if name == "" {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	case sequence == p.sequence+1:
 		return nil
 	}
-	if difference := p.differenceOf(sequence, summaryOf(req.GetRuns())); difference != "" {
+	if difference := p.differenceOf(sequence, summaryOf(req.Runs)); difference != "" {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
@@ -133,18 +133,18 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 
 // advanceProducer records a result that is about to commit.
 func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
-	if req.GetProducer() == "" {
+	if req.Producer == "" {
 		return
 	}
-	p, _ := t.producers.Get(req.GetProducer())
+	p, _ := t.producers.Get(req.Producer)
 	kept := strings.TrimSuffix(p.recent, skipSummaries(p.recent, rememberedCommits-1))
-	c.buf = append(summaryOf(req.GetRuns()).append(c.buf[:0]), kept...)
-	p.sequence, p.recent = req.GetSequence(), string(c.buf)
+	c.buf = append(summaryOf(req.Runs).append(c.buf[:0]), kept...)
+	p.sequence, p.recent = req.Sequence, string(c.buf)
 	if p.sequence == 1 {
 		p.first = p.recent
 	}
 	c.touch(t)
-	t.setProducer(strings.Clone(req.GetProducer()), p) // The name would otherwise keep its whole entry in memory.
+	t.setProducer(strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
 }
 
 func (p producer) save(name string) *wire.Producer {

@@ -39,7 +39,7 @@ func (l *lease) checkRefused(req *wire.Result) *wire.Outcome {
 
 // identityOf is stored, so how it is made must never change.
 func identityOf(req *wire.Result) uint64 {
-	guard, _ := req.GetReplace().MarshalVT() // It came out of an entry.
-	text := fmt.Appendf(nil, "%d %d %d %s%s", req.GetFingerprint(), req.GetSequence(), len(req.GetProducer()), req.GetProducer(), req.GetReplaces())
+	guard, _ := req.Rare.GetReplace().MarshalVT() // It came out of an entry.
+	text := fmt.Appendf(nil, "%d %d %d %s%s", req.Fingerprint, req.Sequence, len(req.Producer), req.Producer, req.Rare.GetReplaces())
 	return xxhash.Sum64(append(text, guard...))
 }

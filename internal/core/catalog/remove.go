@@ -169,13 +169,13 @@ func (t *tableState) inputsOf(token Origin) (paths []string) {
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
 // those which drops nothing, so a writer can mend a table this way but not take rows from it.
 func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
-	t, out := l.table, sumRuns(req.GetRuns())
-	if out.runs != 1 || req.GetProducer() != "" || dropped(req.GetDrops()) {
+	t, out := l.table, sumRuns(req.Runs)
+	if out.runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
 		return invalid("a replacement is one run, with no producer and no drops")
 	}
-	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.GetReplaces()) != 0 })
+	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.Rare.GetReplaces()) != 0 })
 	if i < 0 {
-		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.GetReplaces()))
+		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.Rare.GetReplaces()))
 	}
 	j := t.jobList[i]
 	in := c.leaving(j.inputs)
@@ -185,7 +185,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	if replacesWhole {
 		in = c.leaving(whole.Record)
 	}
-	if fault := checkConservation(j, &in.contents, &out, nil); fault != nil {
+	if fault := checkConservation(j, &in.contents, &out, wire.Drops{}); fault != nil {
 		return c.refuseForGood(l, req, fault)
 	}
 	if fault := l.checkRefused(req); fault != nil {
@@ -195,7 +195,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	if replacesWhole {
 		j.inputs = whole.Record
 	}
-	files := c.newFiles(new(runstore.First(req.GetRuns())), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
+	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
 	c.replaceInputs(j, in, files, from)
 	return nil
 }

@@ -107,8 +107,8 @@ func (t *Table) cellVersions(cells *tampv1.Cells) (versions []cellVersion, ok bo
 
 // dropReplaced precedes the adding of a result's runs.
 func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
-	if len(req.GetReplace().GetRead()) == 0 {
+	if len(req.Rare.GetReplace().GetRead()) == 0 {
 		return
 	}
-	c.dropMarked(t, runstore.Mark{Cells: req.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.GetRuns(), from)})
+	c.dropMarked(t, runstore.Mark{Cells: req.Rare.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.Runs, from)})
 }

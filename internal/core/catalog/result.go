@@ -17,21 +17,25 @@ import (
 // ResultOf does the part of a commit that needs no state, so that it is done once, by the client's own
 // stream, and not on the step loop of every replica. It returns a packed wire.Result, and keeps nothing of req.
 func ResultOf(req *tampv1.CommitRequest) string {
-	// These hold a result of one file, so only the string that is returned is allocated.
-	var runsSpace, packedSpace [512]byte
+	d := req.GetDrops()
 	r := wire.Result{
-		Token: req.GetToken(), Drops: req.GetDrops(),
-		Producer: req.GetProducer(), Sequence: req.GetSequence(), Replaces: req.GetReplaces(), Replace: req.GetReplace(),
+		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(),
+		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
 	}
 	prefix, err := checkOutputs(req.GetRuns(), &r)
 	if err != nil {
-		r.Fault = err.Error()
-		return string(wire.AppendResult(nil, &r, nil))
+		r.Rare = &wire.RareResult{Fault: err.Error()}
+		return string(wire.AppendResult(nil, &r))
 	}
+	if req.GetReplaces() != "" || req.GetReplace() != nil {
+		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace()}
+	}
+	// These hold a result of one file, so only the string that is returned is allocated.
+	var runsSpace, packedSpace [512]byte
 	runs := appendRuns(runsSpace[:0], req.GetRuns(), len(prefix))
 	// The fingerprint is stored, so how it is made must never change.
 	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64(runs)
-	return string(wire.AppendResult(packedSpace[:0], &r, runs))
+	return string(append(wire.AppendResult(packedSpace[:0], &r), runs...))
 }
 
 // appendRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
@@ -58,8 +62,8 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 		for i, f := range files {
 			if len(paths) == 0 {
 				var in folder
-				in, prefix = prefixOf(f.GetPath(), r.GetToken())
-				r.Root, r.Table = in.root, uint64(in.table)
+				in, prefix = prefixOf(f.GetPath(), r.Token)
+				r.Root, r.Table = in.root, in.table
 			}
 			name, ok := strings.CutPrefix(f.GetPath(), prefix)
 			switch {
@@ -85,18 +89,18 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 }
 
 // prefixOf returns as much of a path as could be a token's prefix, or "", and the folder that it would be in.
-func prefixOf(path string, token *tampv1.Token) (folder, string) {
+func prefixOf(path string, token wire.Token) (folder, string) {
 	const incarnationBytes = len("/01234567")
-	end := append(strconv.AppendUint(append(make([]byte, 0, 24), '/'), token.GetCounter(), 10), '-')
+	end := append(strconv.AppendUint(append(make([]byte, 0, 24), '/'), token.Counter, 10), '-')
 	tableEnd := max(strings.LastIndex(path, string(end)), 0)
 	rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
-	if rootEnd < 0 || token.GetCounter() == 0 {
+	if rootEnd < 0 || token.Counter == 0 {
 		return folder{}, ""
 	}
 	// A number that does not parse does not format back to the same path.
 	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
 	in := folder{path[:rootEnd], TableID(table)}
-	prefix := in.appendPrefix(make([]byte, 0, 128), Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()})
+	prefix := in.appendPrefix(make([]byte, 0, 128), Origin{Incarnation: token.Incarnation, Counter: token.Counter})
 	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
 		return folder{}, ""
 	}

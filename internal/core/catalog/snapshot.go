@@ -57,7 +57,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
-	for _, l := range c.leases.byDeadline {
+	for l := range c.leases.all {
 		saved := &wire.SavedLease{
 			Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
 			DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
@@ -70,7 +70,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		f.leases = append(f.leases, saved)
 	}
 	c.verdicts.epoch++
-	for _, p := range c.verdicts.pages {
+	for _, p := range c.verdicts.pages.All {
 		f.pages = append(f.pages, *p)
 	}
 	f.header = &wire.CatalogHeader{
@@ -79,7 +79,7 @@ func (c *Catalog) Freeze() io.WriterTo {
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
 		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
-		Tables: uint64(len(c.tables)), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
+		Tables: uint64(c.tables.Len()), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
 		Stamps:      c.stamps,

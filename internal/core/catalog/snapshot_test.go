@@ -64,8 +64,8 @@ func TestVerdictsAreKeptForTheirTimeAndThenForgotten(t *testing.T) {
 	if oldest := c.lastCounter - 300; c.verdicts.lookUp(oldest).end() != endCommitted {
 		t.Fatal("a verdict of ten minutes ago is forgotten")
 	}
-	if c.verdicts.lookUp(1).end() != endUnknown || len(c.verdicts.pages) > 2 {
-		t.Fatalf("%d pages are kept", len(c.verdicts.pages))
+	if c.verdicts.lookUp(1).end() != endUnknown || c.verdicts.pages.Len() > 2 {
+		t.Fatalf("%d pages are kept", c.verdicts.pages.Len())
 	}
 }
 

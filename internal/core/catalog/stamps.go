@@ -82,7 +82,7 @@ func (c *Catalog) stampStep(step *wire.StampStep) *wire.Outcome {
 // recall marks again the exports and revocations that a loss of history has undone.
 func (c *Catalog) recall(step *wire.StampStep) {
 	for _, id := range step.Exported {
-		if t := c.tables[TableID(id)]; t != nil && !t.exported {
+		if t := c.tables.Get(TableID(id)); t != nil && !t.exported {
 			c.touch(t)
 			t.deletingPaused, t.exported = true, true
 			t.revision++

@@ -10,63 +10,82 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A Table is a named set of files.
+// A Table is a named set of files. Its fields are in the order that lets prefetch.go fetch what a command needs in
+// one piece: first those that only jobs use, and then those that ingests use too.
 type Table struct {
-	tableState
-	// The runs that jobs and merges hold, and those of them that are quarantined.
-	reserved, quarantinedRuns Positions
-	merges                    []*Merge                // By rising id.
-	jobList                   []*Job                  // In no order.
-	pins                      btree.Set[uint64]       // Their counters.
-	troubled                  *btree.Map[JobID, *Job] // Nil until a job goes wrong.
-	rank                      rank
+	// The runs that are quarantined, and the jobs that have gone wrong, which is nil until one does.
+	quarantinedRuns Positions
+	troubled        *btree.Map[JobID, *Job]
+	pins            btree.Set[uint64] // Their counters.
+	merges          []*Merge          // By rising id.
+	rank            rank
+	digested        uint64 // Its part of the sum over the tables.
+
+	reserved Positions // The runs that jobs and merges hold.
+	jobList  []*Job    // In no order.
 
 	image      *Image   // Nil if the table has changed since the last was made.
+	history    *history // Nil unless a reader follows the table on this replica.
+	changedIn  uint64   // The last entry that raised the version.
 	stale      bool     // It is in the catalog's stale list.
 	undigested bool     // It is in the digests' list of changed tables.
-	digested   uint64   // Its part of the sum over the tables.
-	changedIn  uint64   // The last entry that raised the version.
-	history    *history // Nil unless a reader follows the table on this replica.
+	tableState
 }
 
 // tableState is the part of a table that an Image copies.
 type tableState struct {
 	folder
-	spec           *tampv1.TableSpec // Replaced, never changed.
-	incarnation    uint32            // The catalog's.
-	version        Version
-	revision       uint64
-	lastPosition   Position
-	lowestWindow   int64 // While the table is not tidying, no run has a lower one.
-	dropped        bool
-	mergingPaused  bool
-	deletingPaused bool
-	exported       bool                // Only while deleting is paused.
-	retention      *tampv1.Retention   // Nil if it is off. Replaced, never changed.
-	forced         []*wire.ForcedMerge // Likewise.
-	recentAlters   []uint64            // Likewise. See rememberAlter.
+	rules        rules
+	version      Version
+	revision     uint64
+	lastPosition Position
 	// The revision at which the format options last changed, other than by added columns.
 	optionsRevision uint64
-	// When a dropped table is forgotten, or 0 while anything is left of it.
-	forgetMs int64
-
-	runs        runstore.List
-	producers   *btree.Map[string, producer]
-	producerSum uint64 // See digest.go.
-	garbage     garbageLog
-	builds      []string // The catalog's, as of the last job to commit here.
-	imports
-	kept      []keptRuns // Images share it, so it is only appended to or replaced.
-	keptBytes uint64
-
+	lowestWindow    int64             // While the table is not tidying, no run has a lower one.
+	retention       *tampv1.Retention // Nil if it is off. Replaced, never changed.
+	incarnation     uint32            // The catalog's.
+	dropped         bool
+	mergingPaused   bool
+	deletingPaused  bool
+	exported        bool // Only while deleting is paused.
+	size            size
+	pairs           int64 // The backlog, as a PairCounter counts it.
+	importing       bool  // An import has more to add.
 	// What writers and merges have committed, ever.
 	ingestedBytes, mergedBytes uint64
+	runs                       runstore.List
 
-	size   size
-	marked markedRuns
-	// The backlog, as a pairCounter counts it.
-	pairs             int64
+	spec              *tampv1.TableSpec // Replaced, never changed.
 	jobs, quarantined int64
+	builds            []string // The catalog's, as of the last job to commit here.
+	garbage           garbageLog
+
+	imports
+	producers   *btree.Map[string, producer]
+	producerSum uint64     // See digest.go.
+	kept        []keptRuns // Images share it, so it is only appended to or replaced.
+	keptBytes   uint64
+	marked      markedRuns
+	// These are replaced, never changed. See rememberAlter.
+	forced       []*wire.ForcedMerge
+	recentAlters []uint64
+	// When a dropped table is forgotten, or 0 while anything is left of it.
+	forgetMs int64
+}
+
+// rules repeats what every commit needs of a table's spec, which is two pointers away.
+type rules struct {
+	fullRunBytes                      uint64
+	fanIn                             uint32
+	appendOnly, restoring, ownPlanner bool
+}
+
+func (t *tableState) setSpec(spec *tampv1.TableSpec) {
+	policy := spec.GetPolicy()
+	t.spec, t.rules = spec, rules{
+		fullRunBytes: policy.GetFullRunBytes(), fanIn: policy.GetFanIn(), ownPlanner: policy.GetOwnPlanner(),
+		appendOnly: spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, restoring: spec.GetRestoring() != "",
+	}
 }
 
 type size struct{ runs, files, bytes, rows, untimedRuns, overlaidRows uint64 }
@@ -214,10 +233,11 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 
 func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
-		folder: folder{c.settings.GetRoot(), id}, spec: spec, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
+		folder: folder{c.settings.GetRoot(), id}, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
 		runs: runstore.NewList(), producers: newProducers(),
 	}}
-	c.tables[id] = t
+	t.setSpec(spec)
+	c.tables.Set(id, t)
 	c.tablesInOrder.Set(id, t)
 	c.touch(t)
 	return t
@@ -250,7 +270,6 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 	c.gauges.files += int64(s.files - t.size.files)
 	c.gauges.pairs += pairs - t.pairs
 	t.size, t.pairs = s, pairs
-	c.ranking.update(t)
 }
 
 // replaceRuns is how live runs change, except in a drop: those in s go, and packed ones come. It returns the

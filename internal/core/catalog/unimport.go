@@ -55,7 +55,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 // undoImport takes a table that judgeUndo has passed.
 func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
 	if id := table.GetId(); !c.ledger.undone(TableID(id)) {
-		t := c.tables[TableID(id)]
+		t := c.tables.Get(TableID(id))
 		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
 		c.touch(t)
 		t.runs.FlushAll()

@@ -35,7 +35,7 @@ func (c *Catalog) keepUnneeded(t *Table, body string) {
 
 // releaseUnneeded keeps each record's successor, which may have gone missing since it was checked.
 func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
-	t := c.tables[TableID(req.GetId())]
+	t := c.tables.Get(TableID(req.GetId()))
 	if t == nil {
 		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}

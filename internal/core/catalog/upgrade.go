@@ -49,7 +49,7 @@ func (r *snapshotReader) upgradeHeader(h *wire.CatalogHeader) {
 // upgradeTable numbers the table: level 0 forgot none, so its snapshots have no ids.
 func (r *snapshotReader) upgradeTable(c *Catalog, h *wire.TableHeader) {
 	if r.levelZero {
-		h.Id, h.LowestWindow = uint64(c.tableID(uint64(len(c.tables))+1)), math.MinInt64
+		h.Id, h.LowestWindow = uint64(c.tableID(uint64(c.tables.Len())+1)), math.MinInt64
 	}
 }
 

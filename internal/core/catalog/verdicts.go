@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -65,11 +66,10 @@ const verdictsPerPage = 512
 // A verdictMemory remembers closed leases in 16 bytes each. Counters are dense, so they index
 // pages. A page is forgotten once all its leases have been closed for the time that the settings give.
 type verdictMemory struct {
-	pages  map[uint64]*verdictPage
-	full   []uint64     // The numbers of the full pages, by the time they filled.
-	recent *verdictPage // The page last found. Tokens come in runs.
-	sum    uint64       // See digest.go.
-	epoch  uint64       // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
+	pages flatmap.Map[uint64, *verdictPage] // By their numbers, plus 1.
+	full  []timed                           // When each full page filled, and its number, in that order.
+	sum   uint64                            // See digest.go.
+	epoch uint64                            // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
 }
 
 type verdictPage struct {
@@ -85,12 +85,7 @@ func verdictSlot(counter uint64) (page, slot uint64) {
 	return (counter - 1) / verdictsPerPage, (counter - 1) % verdictsPerPage
 }
 
-func (m *verdictMemory) page(number uint64) *verdictPage {
-	if m.recent == nil || m.recent.number != number {
-		m.recent = m.pages[number]
-	}
-	return m.recent
-}
+func (m *verdictMemory) page(number uint64) *verdictPage { return m.pages.Get(number + 1) }
 
 func (m *verdictMemory) lookUp(counter uint64) verdict {
 	number, slot := verdictSlot(counter)
@@ -117,10 +112,10 @@ func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 	p.closedMs = timeMs
 	p.closed++
 	if p.closed == verdictsPerPage {
-		m.full = append(m.full, number)
+		m.full = append(m.full, timed{timeMs, number})
 		// Pages that fill at one time go by number, as they do when a snapshot is loaded.
-		for i := len(m.full) - 1; i > 0 && m.full[i-1] > number && m.pages[m.full[i-1]].closedMs == timeMs; i-- {
-			m.full[i-1], m.full[i] = number, m.full[i-1]
+		for i := len(m.full) - 1; i > 0 && m.full[i].less(m.full[i-1]); i-- {
+			m.full[i-1], m.full[i] = m.full[i], m.full[i-1]
 		}
 	}
 }
@@ -138,19 +133,22 @@ func (m *verdictMemory) writable(number uint64) *verdictPage {
 	switch {
 	case p == nil:
 		p = &verdictPage{number: number, epoch: m.epoch, verdicts: new([verdictsPerPage]verdict)}
-		m.pages[number] = p
+		m.pages.Set(number+1, p)
 	case p.epoch != m.epoch:
 		p.epoch, p.verdicts = m.epoch, new(*p.verdicts)
 	}
 	return p
 }
 
-// forget drops the pages that were full before a time, but stops at one that has counters from keepFrom on.
-func (m *verdictMemory) forget(closedBeforeMs int64, keepFrom uint64) {
-	firstKept, _ := verdictSlot(keepFrom)
-	for len(m.full) > 0 && m.pages[m.full[0]].closedMs < closedBeforeMs && m.full[0] < firstKept {
-		m.sum -= m.pages[m.full[0]].sum
-		delete(m.pages, m.full[0])
-		m.full, m.recent = m.full[1:], nil
+// forget drops the pages that were full before a time, but stops at one that an open block may need.
+func (m *verdictMemory) forget(closedBeforeMs int64, blocks *blockSet) {
+	for len(m.full) > 0 && m.full[0].timeMs < closedBeforeMs {
+		number := m.full[0].id
+		if firstKept, _ := verdictSlot(blocks.oldestBlock()); number >= firstKept {
+			return
+		}
+		m.sum -= m.page(number).sum
+		m.pages.Delete(number + 1)
+		m.full = m.full[1:]
 	}
 }

@@ -16,11 +16,9 @@ func Work(cmd *wire.Command) int {
 		return 1
 	}
 	var result wire.Result
-	if result.Unpack(packed) != nil {
-		return 1
-	}
+	result.Unpack(packed)
 	runs := 0
-	for range runstore.Each(result.GetRuns()) {
+	for range runstore.Each(result.Runs) {
 		runs++
 	}
 	return max(runs, 1)

@@ -19,8 +19,7 @@ const (
 	failingAfter = 3
 )
 
-// ranking groups the tables that have a backlog by its bit length. A table moves only when its
-// backlog doubles or halves, so the commit path pays one comparison.
+// ranking groups the tables that have a backlog by its bit length.
 type ranking [65][]*Table
 
 // rank is a table's place in the ranking. Class 0 is not kept.
@@ -45,6 +44,7 @@ func (r *ranking) update(t *Table) {
 
 // Worst returns the tables with the largest backlogs, in bounded time.
 func (c *Catalog) Worst() []*tampv1.Table {
+	c.visitChanged()
 	var candidates []*Table
 	for class := len(c.ranking) - 1; class > 0 && len(candidates) < WorstTables; class-- {
 		peers := c.ranking[class]

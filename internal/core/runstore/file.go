@@ -81,8 +81,8 @@ func (o *Optional) TombstoneKind() Tombstones {
 	return NoTombstones
 }
 
-func optionalOf(f *tampv1.File) *Optional {
-	o := &Optional{Digest: f.GetDigest(), Checksum: f.GetChecksum(), ColumnDigest: f.GetColumnDigest(), Tombstones: f.GetTombstones()}
+func optionalOf(f *tampv1.File) Optional {
+	o := Optional{Digest: f.GetDigest(), Checksum: f.GetChecksum(), ColumnDigest: f.GetColumnDigest(), Tombstones: f.GetTombstones()}
 	o.Flags = FlagIf(f.Digest != nil, HasDigest) | FlagIf(f.Checksum != nil, HasChecksum) |
 		FlagIf(f.ColumnDigest != nil, HasColumnDigest) | FlagIf(f.Tombstones != nil, HasTombstones)
 	return o
@@ -134,11 +134,11 @@ type FileReader struct {
 
 // Next overwrites f with the next file.
 func (r *FileReader) Next(f *File) {
-	f.Name = r.take(r.Uvarint())
+	f.Name = r.Take(r.Uvarint())
 	f.Bytes = r.Uvarint()
 	f.Rows = r.Uvarint()
-	f.MinKey = r.take(r.Uvarint())
-	f.MaxKey = r.take(r.Uvarint())
+	f.MinKey = r.Take(r.Uvarint())
+	f.MaxKey = r.Take(r.Uvarint())
 	f.Optional = Optional{Flags: FileFlags(r.Uvarint()), Maker: r.Usual}
 	if f.Has(HasDigest) {
 		f.Digest = r.Fixed64()
@@ -155,5 +155,5 @@ func (r *FileReader) Next(f *File) {
 	if f.Has(hasMaker) {
 		f.Maker = Maker{r.Origin(), r.Uvarint()}
 	}
-	f.Blob = r.take(r.Uvarint())
+	f.Blob = r.Take(r.Uvarint())
 }

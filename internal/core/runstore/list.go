@@ -1,6 +1,7 @@
 package runstore
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -23,10 +24,7 @@ type page struct {
 
 // newPage needs the length of a suffix that starts with a record, to find the last one.
 func newPage(data string, suffix int) page {
-	var last Reader
-	for rest := data[len(data)-suffix:]; rest != ""; rest = rest[len(last.s):] {
-		last = firstRecord(rest)
-	}
+	last := firstRecord(lastRecord(data[len(data)-suffix:]))
 	return page{last.Place(), data}
 }
 
@@ -66,23 +64,29 @@ func (p *page) before(suffix string) string { return p.data[:len(p.data)-len(suf
 
 // A List holds a table's live runs, as a copy-on-write tree of pages.
 type List struct {
+	// An ingest needs only these.
+	sum   uint64
+	slabs slabs // A frozen list has none.
+	// No run that the tree ever had is in a later window, so a cell after this needs no search.
+	highestWindow int64
+	label         string // The partition that was last given to a page's key or to a slab.
+	Marks         []Mark // Oldest first. Replaced, never changed.
+
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
-	hint  btree.PathHint
-	label string // The partition that was last given to a page's key or to a slab.
-	slabs slabs  // A frozen list has none.
-	Marks []Mark // Oldest first. Replaced, never changed.
-	sum   uint64
+	hint btree.PathHint
 }
 
 // NewList returns an empty list.
 func NewList() List {
 	less := func(a, b page) bool { return a.last.before(&b.last) }
-	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
+	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true}), highestWindow: math.MinInt64}
 }
 
 // Frozen returns a copy that never changes, without the runs that are in slabs.
-func (l *List) Frozen() List { return List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum} }
+func (l *List) Frozen() List {
+	return List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow}
+}
 
 // Digest returns the sum of the hashes of the list's records, wherever they lie.
 func (l *List) Digest() uint64 { return l.sum }
@@ -195,6 +199,9 @@ func countThrough(runs []Run, position Position) (n int) {
 
 // aroundInPages may return more runs before the span than the margin, and marked ones.
 func (l *List) aroundInPages(s Span, margin int, buf []Run) []Run {
+	if s.Window > l.highestWindow {
+		return buf[:0]
+	}
 	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
 	pivot := page{last: s.FirstPlace()}
 	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
@@ -225,13 +232,15 @@ func (l *List) Splice(first, last Place, packed string) {
 		slab.splice(first, last, packed)
 		return
 	} else if slab != nil {
-		slab.flush()
+		l.flush(slab)
 	}
-	l.put(first, last, packed)
+	l.spliceInPages(first, last, packed)
 }
 
-// put is Splice for runs that the sum already has.
-func (l *List) put(first, last Place, packed string) {
+func (l *List) spliceInPages(first, last Place, packed string) {
+	if packed != "" {
+		l.highestWindow = max(l.highestWindow, first.Window)
+	}
 	old := make([]page, 0, 4)
 	l.pages.AscendHint(page{last: first}, func(p page) bool {
 		old = append(old, p)
@@ -263,7 +272,41 @@ func (l *List) put(first, last Place, packed string) {
 			return false
 		}, &l.hint)
 	}
-	pages := joinPages(make([]page, 0, 4), head, packed, tail, next)
+	l.replacePages(old, joinPages(make([]page, 0, 4), head, packed, tail, next))
+}
+
+// insert puts the runs of some slabs, in the order of their cells, into the tree. It copies each page once.
+func (l *List) insert(slabs []*Slab) {
+	pieces := make([]string, 0, 2*maxMergedSlabs+1)
+	for len(slabs) > 0 {
+		old, isLast := make([]page, 0, 1), false
+		l.pages.AscendHint(page{last: slabs[0].firstPlace()}, func(p page) bool {
+			old = append(old, p)
+			return false
+		}, &l.hint)
+		if len(old) == 0 {
+			isLast = true
+			if p, ok := l.pages.Max(); ok {
+				old = append(old, p)
+			}
+		}
+		var rest page
+		if len(old) > 0 {
+			rest = old[0]
+			Prefetch(rest.data)
+		}
+		pieces = pieces[:0]
+		for ; len(slabs) > 0 && (isLast || slabs[0].firstPlace().Less(rest.last)); slabs = slabs[1:] {
+			tail := rest.from(slabs[0].firstPlace())
+			pieces = append(pieces, rest.before(tail), slabs[0].packed.String())
+			rest.data, l.highestWindow = tail, max(l.highestWindow, slabs[0].cell.Window)
+		}
+		l.replacePages(old, joinPages(make([]page, 0, 4), append(pieces, rest.data)...))
+	}
+}
+
+// replacePages puts new pages in the stead of some adjacent ones.
+func (l *List) replacePages(old, pages []page) {
 	for i := range old {
 		if len(pages) == 0 || old[i].last != pages[len(pages)-1].last {
 			l.pages.DeleteHint(old[i], &l.hint)
@@ -298,6 +341,9 @@ func (l *List) Load(packed string) {
 	p.last.Partition = l.label
 	l.pages.Load(p)
 	l.sum += sumRecords(p.data)
+	for run := range Each(packed) {
+		l.highestWindow = max(l.highestWindow, run.Window)
+	}
 }
 
 // joinPages makes pages of pieces of packed runs, and copies each byte once.

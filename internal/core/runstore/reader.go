@@ -2,9 +2,10 @@ package runstore
 
 import (
 	"encoding/binary"
-	"runtime"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 )
 
 // AppendString packs what Reader.Text reads.
@@ -48,18 +49,19 @@ func (r *Reader) Varint() int64 {
 	return int64(v>>1) ^ -int64(v&1)
 }
 
-func (r *Reader) take(n uint64) string {
+// Take reads n bytes, or as many as are left.
+func (r *Reader) Take(n uint64) string {
 	start := r.at
 	r.at += int(min(n, uint64(len(r.s)-start)))
 	return r.s[start:r.at]
 }
 
 // Text reads a length, and that many bytes.
-func (r *Reader) Text() string { return r.take(r.Uvarint()) }
+func (r *Reader) Text() string { return r.Take(r.Uvarint()) }
 
 // Fixed32 reads four bytes, the lowest first.
 func (r *Reader) Fixed32() uint32 {
-	if s := r.take(4); len(s) == 4 {
+	if s := r.Take(4); len(s) == 4 {
 		return binary.LittleEndian.Uint32([]byte(s))
 	}
 	return 0
@@ -67,7 +69,7 @@ func (r *Reader) Fixed32() uint32 {
 
 // Fixed64 reads eight bytes, the lowest first.
 func (r *Reader) Fixed64() uint64 {
-	if s := r.take(8); len(s) == 8 {
+	if s := r.Take(8); len(s) == 8 {
 		return binary.LittleEndian.Uint64([]byte(s))
 	}
 	return 0
@@ -78,6 +80,17 @@ func firstRecord(s string) Reader {
 	r := Reader{s: s}
 	n := r.Uvarint()
 	return Reader{s[:r.at+int(min(n, uint64(len(s)-r.at)))], r.at}
+}
+
+// lastRecord returns the last of one or more packed records.
+func lastRecord(packed string) string {
+	for {
+		n := len(firstRecord(packed).s)
+		if n == len(packed) {
+			return packed
+		}
+		packed = packed[n:]
+	}
 }
 
 // skip moves past prefix, if that is what comes next.
@@ -94,18 +107,9 @@ func (r *Reader) skip(prefix []byte) bool {
 	return true
 }
 
-// Prefetch has the processor fetch up to a page of s at once. Reading records would otherwise wait for memory
-// once for each, since each one's length says where the next starts.
-//
-//go:noinline
-func Prefetch(s string) {
-	const cacheLineBytes = 64
-	var sum byte
-	for i := 0; i < min(len(s), MaxPageBytes); i += cacheLineBytes {
-		sum += s[i]
-	}
-	runtime.KeepAlive(sum) // Or the compiler would drop the loads.
-}
+// Prefetch fetches the start of some packed records. Reading them would otherwise wait for memory once for each,
+// since each one's length says where the next starts.
+func Prefetch(packed string) { prefetch.String(packed[:min(len(packed), 2*MaxPageBytes)]) }
 
 // Frame puts the length of b[start:] before it.
 func Frame(b []byte, start int) []byte {

@@ -47,7 +47,8 @@ func AppendRun(b []byte, at Place, from Origin, files []*tampv1.File, prefixLen 
 		b = binary.AppendUvarint(b, f.GetRows())
 		b = AppendString(b, f.GetMinKey())
 		b = AppendString(b, f.GetMaxKey())
-		b = appendOptional(b, optionalOf(f))
+		optional := optionalOf(f)
+		b = appendOptional(b, &optional)
 		b = AppendString(b, f.GetBlob())
 	}
 	return Frame(b, start)
@@ -91,7 +92,7 @@ func Each(s string) func(yield func(*Run) bool) {
 // Cut reads the first record of s and returns the rest.
 func (run *Run) Cut(s string) string {
 	r := firstRecord(s)
-	run.Partition = r.take(r.Uvarint())
+	run.Partition = r.Take(r.Uvarint())
 	run.Window = r.Varint()
 	run.readFromPosition(r, s)
 	return s[len(r.s):]

@@ -2,7 +2,6 @@ package runstore
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -11,60 +10,83 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Ten runs are ingested for each that lasts, and putting one in the tree costs two searches and a copy of its page.
-// So a cell's newest runs first gather in a slab: a buffer that is found by hash and only appended to. Planning
-// reads them there, and a job's inputs are a slice of it. The first change other than an append ends the slab, and
-// only what is then left goes into the tree. So does a read that goes through the pages in order.
+// Ten runs are ingested for each that lasts, and putting one in the tree costs a search and a copy of its page.
+// So a cell's newest runs first gather in a slab: a buffer that is found by hash. Ingests append to it, planning reads
+// it, a job's inputs are a slice of it, and the job's output takes their place in a new buffer. Once a table has a few
+// such merged slabs they are flushed into the tree together. A read that goes through the pages flushes slabs too.
 //
 // A slab is no part of the replicated state. Replicas flush at different times, since they serve different reads,
 // so their pages differ. Nothing that is logged or stored may depend on where a page ends.
 
 const (
-	// A shard has at most this many slabs. Beyond that the oldest is flushed.
-	maxSlabs = 8192
 	// A slab is flushed at this size.
 	maxSlabBytes = 4 * MaxPageBytes
+	// A table's merged slabs are flushed when it has this many, which is about a page of outputs.
+	maxMergedSlabs = 8
 )
 
-// A Slab holds the newest runs of one cell.
+// A Slab holds the newest runs of one cell. It is never empty, except between SlabFor and Add.
 type Slab struct {
-	list  *List
-	cell  Cell
-	hash  uint64
-	index int // In the list's slabs.
-	// The packed runs, and the position of the first.
+	list *List
+	cell Cell
+	// The packed runs. Bytes that are written never change, since jobs share them.
 	packed strings.Builder
-	first  Position
-	// The cell has no live run in the tree.
-	whole      bool
-	newestWins bool
+	// The cell's runs from this position on are in the slab, and the earlier ones in the tree.
+	first Position
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
 	nextNumber uint64
 	counter    PairCounter
 
-	older, newer *Slab
+	hash       uint64
+	index      int32 // In the list's slabs.
+	whole      bool  // The cell has no live run in the tree.
+	newestWins bool
+	merged     bool // It is among the list's merged slabs.
+	used       bool // It has had a run since the pool last looked for a slab to flush.
 }
+
+// slabs are those of one table.
+type slabs struct {
+	pool  *Pool
+	table uint64
+	// How large the last slab had grown when it was merged or flushed. The next is given that much room.
+	usualBytes int
+	all        []*Slab
+	// The window of each, so that a listing of a few need not visit every slab.
+	windows []int64
+	// Those that have a job's output.
+	merged []*Slab
+}
+
+func (s *Slab) firstPlace() Place { return Place{s.cell, s.first} }
 
 // Next returns the slab's cell, and the number that its next ingested run takes.
 func (s *Slab) Next() (Cell, uint64) { return s.cell, s.nextNumber }
 
+// follow makes a run the cell's newest.
+func (s *Slab) follow(run *Run) {
+	facts := run.Facts()
+	s.nextNumber, s.counter = facts.Last+1, PairCounter{}
+	s.counter.See(s.newestWins, s.cell, run.Bytes, &facts)
+}
+
 // Add appends a packed run, and returns what a PairCounter would count for it. It may end the slab.
-func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts, fanIn int) (pairs int64, overlaidRows uint64) {
-	switch {
-	case s.packed.Len() == 0:
+func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts) (pairs int64, overlaidRows uint64) {
+	if s.packed.Len() == 0 {
 		s.first = position
-	case s.packed.Cap()-s.packed.Len() < len(record):
-		// Many cells get only one run, so room for a whole job's is made at the second.
-		s.packed.Grow(max(len(record), min(maxSlabBytes, (len(record)+2)*fanIn)-2*s.packed.Cap()))
+	}
+	if s.packed.Cap()-s.packed.Len() < len(record) {
+		s.packed.Grow(max(len(record), s.list.slabs.usualBytes-2*s.packed.Cap()))
 	}
 	s.packed.Write(record)
 	s.list.sum += xxhash.Sum64(record)
 	s.nextNumber++
+	s.used = true
 	s.counter.Pairs, s.counter.OverlaidRows = 0, 0
 	s.counter.See(s.newestWins, s.cell, bytes, facts)
 	pairs, overlaidRows = s.counter.Pairs, s.counter.OverlaidRows
 	if s.packed.Len() >= maxSlabBytes {
-		s.flush()
+		s.list.flush(s)
 	}
 	return pairs, overlaidRows
 }
@@ -86,32 +108,32 @@ func (s *Slab) around(span Span, margin int, buf []Run) []Run {
 	return scan.runs
 }
 
-// slabs are those of one table.
-type slabs struct {
-	pool  *Pool
-	table uint64
-	all   []*Slab
-}
+// splice is List.Splice for runs that are all in the slab.
+func (s *Slab) splice(first, last Place, packed string) {
+	l, data, key := s.list, s.packed.String(), appendCell(make([]byte, 0, 64), s.cell)
+	rest := cutAt(data, &first, key)
+	head, tail := data[:len(data)-len(rest)], cutAt(rest, &Place{last.Cell, last.Position + 1}, key)
+	l.sum -= sumRecords(rest[:len(rest)-len(tail)])
+	l.slabs.usualBytes = len(data) + len(data)/16 // Records differ a little in size.
 
-// A Pool holds a shard's slabs from the oldest to the newest, and spare ones.
-type Pool struct {
-	// One map for all tables costs fewer cache misses than one for each. Of two cells with one hash, only one has a slab.
-	byHash         map[uint64]*Slab
-	oldest, newest *Slab
-	spare          []*Slab
-	runs           []Run // Scratch.
-}
-
-// NewPool returns an empty pool.
-func NewPool() Pool { return Pool{byHash: map[uint64]*Slab{}} }
-
-// Len returns the number of slabs in use.
-func (p *Pool) Len() int { return len(p.byHash) }
-
-// HashCell returns the key of a cell's slab.
-func HashCell(table uint64, cell Cell) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	return (xxhash.Sum64String(cell.Partition)+table)*odd + uint64(cell.Window)
+	s.packed.Reset()
+	s.packed.Grow(len(head) + len(packed) + len(tail))
+	for _, piece := range [...]string{head, packed, tail} {
+		s.packed.WriteString(piece)
+	}
+	if s.packed.Len() == 0 {
+		l.release(s)
+		return
+	}
+	if tail == "" {
+		s.follow(new(First(lastRecord(s.packed.String()))))
+	}
+	if !s.merged {
+		s.merged, l.slabs.merged = true, append(l.slabs.merged, s)
+	}
+	if len(l.slabs.merged) == maxMergedSlabs {
+		l.FlushMerged()
+	}
 }
 
 // slabOf returns a cell's slab, or nil.
@@ -119,7 +141,7 @@ func (l *List) slabOf(cell Cell) *Slab {
 	if len(l.slabs.all) == 0 {
 		return nil
 	}
-	if s := l.slabs.pool.byHash[HashCell(l.slabs.table, cell)]; s != nil && s.list == l && s.cell == cell {
+	if s := l.slabs.pool.byHash.Get(HashCell(l.slabs.table, cell)); s != nil && s.list == l && s.cell == cell {
 		return s
 	}
 	return nil
@@ -130,129 +152,86 @@ func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Sl
 	if s := l.slabOf(cell); s != nil {
 		return s
 	}
-	hash := HashCell(table, cell)
-	if other := pool.byHash[hash]; other != nil {
-		other.flush()
-	} else if len(pool.byHash) == maxSlabs {
-		pool.oldest.flush()
-	}
+	s := pool.take(HashCell(table, cell))
 	if cell.Partition != l.label {
 		l.label = strings.Clone(cell.Partition)
 	}
+	s.cell, s.newestWins = Cell{l.label, cell.Window}, newestWins
 	pool.runs = l.Around(Place{cell, math.MaxUint64}.Span(), 1, pool.runs)
-	s := pool.take(hash)
-	s.list, s.cell, s.index, s.whole = l, Cell{l.label, cell.Window}, len(l.slabs.all), len(pool.runs) == 0
-	s.newestWins = newestWins
+	s.whole = len(pool.runs) == 0
 	if !s.whole {
-		facts := pool.runs[0].Facts()
-		s.nextNumber = facts.Last + 1
-		s.counter.See(newestWins, s.cell, pool.runs[0].Bytes, &facts)
+		s.follow(&pool.runs[0])
 	}
-	l.slabs = slabs{pool, table, append(l.slabs.all, s)}
+	own := &l.slabs
+	s.list, s.index = l, int32(len(own.all))
+	own.pool, own.table, own.all, own.windows = pool, table, append(own.all, s), append(own.windows, cell.Window)
 	return s
 }
 
-// flush moves the slab's runs into the tree, and ends the slab.
-func (s *Slab) flush() { s.end(s.packed.String()) }
-
-// end puts some runs into the tree in the stead of the slab's.
-func (s *Slab) end(packed string) {
-	l, at := s.list, Place{s.cell, s.first}
-	if packed != "" {
-		l.put(at, at, packed)
+// release ends a slab whose runs are in the tree, or are gone.
+func (l *List) release(s *Slab) {
+	own, last := &l.slabs, len(l.slabs.all)-1
+	own.all[last].index = s.index
+	own.all[s.index], own.windows[s.index] = own.all[last], own.windows[last]
+	own.all, own.windows = own.all[:last], own.windows[:last]
+	if s.merged {
+		i := slices.Index(own.merged, s)
+		own.merged = slices.Delete(own.merged, i, i+1)
 	}
-	own := &l.slabs
-	last := own.all[len(own.all)-1]
-	own.all[s.index], last.index = last, s.index
-	own.all = own.all[:len(own.all)-1]
 	own.pool.give(s)
 }
 
-// splice is List.Splice for runs that are all in the slab.
-func (s *Slab) splice(first, last Place, packed string) {
-	data, key := s.packed.String(), appendCell(make([]byte, 0, 64), s.cell)
-	rest := cutAt(data, &first, key)
-	tail := cutAt(rest, &Place{last.Cell, last.Position + 1}, key)
-	s.list.sum -= sumRecords(rest[:len(rest)-len(tail)])
-	s.end(data[:len(data)-len(rest)] + packed + tail)
+// flush moves the runs of some slabs into the tree, and ends the slabs. It reorders its argument.
+func (l *List) flush(slabs ...*Slab) {
+	slices.SortFunc(slabs, func(a, b *Slab) int { return a.cell.Compare(b.cell) })
+	l.insert(slabs)
+	for _, s := range slabs {
+		if !s.merged {
+			// Room that such slabs do not fill is wasted. One that a read flushes early should not undo what merges showed.
+			l.slabs.usualBytes = (l.slabs.usualBytes*7 + s.packed.Len()) / 8
+		}
+		l.release(s)
+	}
 }
 
 // FlushCell flushes the slab of one cell.
 func (l *List) FlushCell(cell Cell) {
 	if s := l.slabOf(cell); s != nil {
-		s.flush()
+		l.flush(s)
 	}
 }
 
 // FlushIn flushes the slabs of some cells.
 func (l *List) FlushIn(cells *tampv1.Cells) {
-	// A flush moves the last slab into the place of the one that ends, so this goes from the end.
-	for _, s := range slices.Backward(l.slabs.all) {
-		if s.cell.In(cells) {
-			s.flush()
+	minWindow, maxWindow := WindowsOf(cells)
+	found := make([]*Slab, 0, maxMergedSlabs)
+	for i, window := range l.slabs.windows {
+		if minWindow <= window && window <= maxWindow && l.slabs.all[i].cell.In(cells) {
+			found = append(found, l.slabs.all[i])
 		}
 	}
+	l.flush(found...)
 }
+
+// FlushMerged flushes the slabs that have a job's output.
+func (l *List) FlushMerged() {
+	for _, s := range l.slabs.merged {
+		s.prefetchRuns()
+	}
+	l.flush(append(make([]*Slab, 0, maxMergedSlabs), l.slabs.merged...)...)
+}
+
+// FlushSome flushes up to n slabs, and returns how many.
+func (l *List) FlushSome(n int) int {
+	n = min(n, len(l.slabs.all))
+	if n > 0 {
+		l.flush(slices.Clone(l.slabs.all[len(l.slabs.all)-n:])...)
+	}
+	return n
+}
+
+// FlushAll moves all the runs that are in slabs into the tree.
+func (l *List) FlushAll() { l.FlushSome(maxSlabs) }
 
 // Flushed reports whether all the runs are in the tree.
 func (l *List) Flushed() bool { return len(l.slabs.all) == 0 }
-
-// FlushAll moves all the runs that are in slabs into the tree.
-func (l *List) FlushAll() {
-	for len(l.slabs.all) > 0 {
-		l.slabs.all[0].flush()
-	}
-}
-
-// take returns an empty slab, as the newest.
-func (p *Pool) take(hash uint64) (s *Slab) {
-	if n := len(p.spare); n > 0 {
-		s, p.spare = p.spare[n-1], p.spare[:n-1]
-	} else {
-		s = &Slab{}
-	}
-	s.older = p.newest
-	if s.older == nil {
-		p.oldest = s
-	} else {
-		s.older.newer = s
-	}
-	p.newest, s.hash, p.byHash[hash] = s, hash, s
-	return s
-}
-
-func (p *Pool) give(s *Slab) {
-	if s.older == nil {
-		p.oldest = s.newer
-	} else {
-		s.older.newer = s.newer
-	}
-	if s.newer == nil {
-		p.newest = s.older
-	} else {
-		s.newer.older = s.older
-	}
-	delete(p.byHash, s.hash)
-	*s = Slab{}
-	p.spare = append(p.spare, s)
-}
-
-// Warm has the processor fetch the slabs of some cells' hashes, and the ends of their buffers, all at once.
-func (p *Pool) Warm(hashes []uint64) {
-	slabs := make([]*Slab, 0, 64)
-	for _, hash := range hashes {
-		if s := p.byHash[hash]; s != nil {
-			slabs = append(slabs, s)
-		}
-	}
-	var sum uint64
-	for _, s := range slabs {
-		sum += s.nextNumber + uint64(s.cell.Window) + uint64(s.counter.Pairs)
-	}
-	for _, s := range slabs {
-		if packed := s.packed.String(); packed != "" {
-			sum += uint64(packed[len(packed)-1])
-		}
-	}
-	runtime.KeepAlive(sum) // Or the compiler would drop the loads.
-}

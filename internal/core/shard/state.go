@@ -68,7 +68,7 @@ func (s *State) Replay(data []byte) (commands int, err error) {
 		return 0, err
 	}
 	s.raiseLevel()
-	return s.catalog.Replay(entry)
+	return s.catalog.Replay(&entry)
 }
 
 func (s *State) levelZero() *level0.Catalog {

@@ -258,10 +258,8 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 		} else {
 			object, _ := catalog.ParsePath("tamp", run.Files[0].Path)
 			token := &tampv1.Token{Incarnation: object.Incarnation, Shard: c.Shard(), Counter: object.Counter}
-			result := &wire.Result{}
-			if err := result.Unpack(catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})); err != nil {
-				panic(err)
-			}
+			var result wire.Result
+			result.Unpack(catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}}))
 			out = append(out, result.Fingerprint)
 		}
 		return true

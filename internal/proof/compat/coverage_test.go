@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -112,16 +113,29 @@ func (c coverage) addEntry(t *testing.T, data []byte) {
 		c.add(entry.ProtoReflect())
 		return
 	}
-	entry, err := wire.ReadEntry(data)
+	entry, err := wire.DecodeEntry(data)
 	must(t, err)
-	for cmd := range entry.Commands {
+	for _, cmd := range entry.GetCommands() {
 		c.add(cmd.ProtoReflect())
-		if result := (&wire.Result{}); cmd.GetResult() != "" {
-			must(t, result.Unpack(cmd.GetResult()))
-			c.add(result.ProtoReflect())
+		if cmd.GetResult() == "" {
+			continue
+		}
+		var result wire.Result
+		result.Unpack(cmd.GetResult())
+		c.add(result.Rare.ProtoReflect())
+		c.addStruct(reflect.ValueOf(result))
+	}
+}
+
+// addStruct is add for a record that is packed by hand.
+func (c coverage) addStruct(v reflect.Value) {
+	for field, value := range v.Fields() {
+		name := protoreflect.FullName(v.Type().String() + "." + field.Name)
+		c[name] = c[name] || !value.IsZero()
+		if value.Kind() == reflect.Struct {
+			c.addStruct(value)
 		}
 	}
-	must(t, entry.Err())
 }
 
 // addSnapshot follows the layout of wire/snapshot.proto. Each packed section has a count in a header, or is always there.

@@ -208,7 +208,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 	s.commit(ingest(), &tampv1.CommitRequest{}, -5, 1)
 
 	// Garbage that is held, that waits, and that a backup keeps.
-	s.commit(s.grant(id, `positions: [1, 2]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Overwritten: 1, Digest: 1}}, 0, 2)
+	s.commit(s.grant(id, `positions: [1, 2]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Overwritten: 1, Digest: 1, ColumnDigest: 1}}, 0, 2)
 	s.commit(s.grant(id, `positions: [3, 4]`), &tampv1.CommitRequest{}, 0, 7)
 	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Incarnation(), id)
 	s.backup(backupNumber, "COMPLETE")

@@ -1,0 +1,158 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/core/prefetch"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A command reads a few dozen scattered cache lines, and on a busy node none of them is in a cache. Waiting for them
+// one after another would be most of the apply. So commands are looked at a batch ahead, in a few passes. Each pass
+// follows one more pointer, through the memory that the pass before it asked for.
+//
+// Nothing here changes the state, or decides anything: what a pass finds may be out of date by the time that its command
+// is applied, and that only wastes a fetch. journal/apply-and-cache-misses.md has the figures.
+
+const batchSize = 32
+
+// A step is a command, with its result unpacked if it has one.
+type step struct {
+	wire.Step
+	result wire.Result
+
+	// What the passes have found.
+	table    *Table
+	job      *Job
+	verdicts *verdictPage
+	slab     runstore.SlabFetch
+}
+
+type batch struct {
+	size  int
+	steps [batchSize]step
+}
+
+func (b *batch) add(s wire.Step) {
+	next := &b.steps[b.size]
+	*next = step{Step: s}
+	if s.Result != "" {
+		next.result.Unpack(s.Result)
+	}
+	b.size++
+}
+
+// prefetchOwn fetches what every entry needs.
+func (c *Catalog) prefetchOwn() {
+	prefetch.Fields(&c.shard, &c.spending)
+	prefetch.Object(c.settings)
+	prefetch.Object(c.totals)
+	prefetch.Object(c.spent)
+	prefetch.Slice(c.incarnations)
+}
+
+// prefetch empties a batch, and returns its steps.
+func (c *Catalog) prefetch(b *batch) []step {
+	steps := b.steps[:b.size]
+	b.size = 0
+	for i := range steps {
+		c.fetchSlots(&steps[i])
+	}
+	for i := range steps {
+		c.fetchRecords(&steps[i])
+	}
+	for i := range steps {
+		c.fetchContents(&steps[i])
+	}
+	for i := range steps {
+		if steps[i].job != nil {
+			c.slabPool.FetchSlab(&steps[i].slab)
+		}
+	}
+	return steps
+}
+
+func (s *step) tableID() TableID {
+	if s.Grant != nil {
+		return TableID(s.Grant.GetTable())
+	}
+	return s.result.Table
+}
+
+// fetchSlots fetches the slots of hash maps that a command's own bytes lead to.
+func (c *Catalog) fetchSlots(s *step) {
+	c.tables.Prefetch(s.tableID())
+	switch g := s.Grant; {
+	case g != nil:
+		c.leases.byClaim.Prefetch(ClaimID{g.GetSession(), g.GetCall()}.hash())
+		s.slab = c.slabPool.FetchSlot(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()})
+	case s.Result != "":
+		c.leases.byCounter.Prefetch(s.result.Token.Counter)
+		page, _ := verdictSlot(s.result.Token.Counter)
+		c.verdicts.pages.Prefetch(page + 1)
+		s.slab = c.slabPool.FetchSlot(uint64(s.result.Table), runstore.FirstCell(s.result.Runs))
+	}
+}
+
+// fetchRecords fetches what those slots point to.
+func (c *Catalog) fetchRecords(s *step) {
+	if s.Other != nil {
+		return
+	}
+	c.slabPool.FetchSlab(&s.slab)
+	if s.Result != "" {
+		page, _ := verdictSlot(s.result.Token.Counter)
+		open := c.leases.byCounter.Get(s.result.Token.Counter)
+		s.job, s.verdicts = open.job, c.verdicts.page(page)
+		prefetch.Object(s.verdicts)
+		prefetch.Object(open.lease)
+		prefetch.Object(open.job)
+	}
+	t := c.tables.Get(s.tableID())
+	s.table = t
+	switch {
+	case t == nil:
+	case s.Grant != nil || s.job != nil:
+		prefetch.Fields(&t.reserved, &t.garbage)
+	default:
+		prefetch.Fields(&t.image, &t.runs)
+	}
+}
+
+// fetchContents fetches the buffers that a command reads or appends to.
+func (c *Catalog) fetchContents(s *step) {
+	if s.verdicts != nil {
+		_, slot := verdictSlot(s.result.Token.Counter)
+		prefetch.Object(&s.verdicts.verdicts[slot])
+	}
+	switch t := s.table; {
+	case t == nil:
+	case s.Grant != nil:
+		s.slab.FetchRuns()
+		prefetch.Slice(t.jobList[max(0, len(t.jobList)-1):])
+		for _, position := range s.Grant.GetPositions() {
+			t.reserved.prefetch(Position(position))
+		}
+	case s.job != nil:
+		c.fetchJob(s)
+	default:
+		const factsBytes = 32
+		s.slab.FetchRoom(len(s.result.Runs) + factsBytes)
+		prefetch.Object(t.retention)
+	}
+}
+
+func (c *Catalog) fetchJob(s *step) {
+	const usualGarbageBytes = 512
+	j, t := s.job, s.job.Table
+	// A job's result need not name its cell, so its slab is a pass behind.
+	s.slab = c.slabPool.FetchSlot(uint64(t.table), j.spans[0].Cell)
+	runstore.Prefetch(j.inputs)
+	prefetch.After(t.garbage.tail, usualGarbageBytes)
+	prefetch.String(j.build)
+	prefetch.Slice(t.jobList[len(t.jobList)-1:])
+	prefetch.Object(&t.jobList[j.listed])
+	c.leases.byClaim.Prefetch(j.lease.claim.hash())
+	for _, position := range j.positions {
+		t.reserved.prefetch(position)
+	}
+}

@@ -1,0 +1,107 @@
+package runstore
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/prefetch"
+)
+
+// A shard has at most this many slabs. Beyond that, one that has been idle is flushed.
+const maxSlabs = 8192
+
+// A Pool holds the slabs of all a shard's tables. The zero value is empty.
+type Pool struct {
+	// One map for all tables costs fewer cache misses than one for each. Of two cells with one hash, only one has a slab.
+	byHash flatmap.Map[uint64, *Slab]
+	spare  []*Slab
+	// Every slab ever made, and the next of them to look at when one must be flushed. This is the CLOCK algorithm.
+	all  []*Slab
+	hand int
+	runs []Run // Scratch.
+}
+
+// Len returns the number of slabs in use.
+func (p *Pool) Len() int { return p.byHash.Len() }
+
+// HashCell returns the key of a cell's slab, which is never 0.
+func HashCell(table uint64, cell Cell) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return max(1, (xxhash.Sum64String(cell.Partition)+table)*odd+uint64(cell.Window))
+}
+
+// take returns an empty slab that belongs to no list yet.
+func (p *Pool) take(hash uint64) *Slab {
+	if other := p.byHash.Get(hash); other != nil {
+		other.list.flush(other)
+	}
+	for len(p.spare) == 0 {
+		p.makeSpare()
+	}
+	s := p.spare[len(p.spare)-1]
+	p.spare, s.hash = p.spare[:len(p.spare)-1], hash
+	p.byHash.Set(hash, s)
+	return s
+}
+
+// makeSpare takes a step towards having a spare slab.
+func (p *Pool) makeSpare() {
+	if len(p.all) < maxSlabs {
+		s := &Slab{}
+		p.all, p.spare = append(p.all, s), append(p.spare, s)
+		return
+	}
+	s := p.all[p.hand]
+	p.hand = (p.hand + 1) % len(p.all)
+	if s.used {
+		s.used = false
+	} else {
+		s.list.flush(s)
+	}
+}
+
+func (p *Pool) give(s *Slab) {
+	p.byHash.Delete(s.hash)
+	*s = Slab{}
+	p.spare = append(p.spare, s)
+}
+
+// A SlabFetch prefetches a cell's slab. Each step needs what the one before it asked for, so a caller takes each
+// step for many cells before the next.
+type SlabFetch struct {
+	hash uint64
+	slab *Slab
+}
+
+// FetchSlot is the first step.
+func (p *Pool) FetchSlot(table uint64, cell Cell) SlabFetch {
+	hash := HashCell(table, cell)
+	p.byHash.Prefetch(hash)
+	return SlabFetch{hash: hash}
+}
+
+// FetchSlab is the second step.
+func (p *Pool) FetchSlab(f *SlabFetch) {
+	f.slab = p.byHash.Get(f.hash)
+	prefetch.Object(f.slab)
+}
+
+// FetchRoom is the last step before a run of about this size is added.
+func (f *SlabFetch) FetchRoom(bytes int) {
+	if s := f.slab; s != nil {
+		prefetch.String(s.cell.Partition)
+		prefetch.After(s.packed.String(), min(bytes, MaxPageBytes))
+	}
+}
+
+// FetchRuns is the last step before the runs are read.
+func (f *SlabFetch) FetchRuns() {
+	if f.slab != nil {
+		f.slab.prefetchRuns()
+	}
+}
+
+func (s *Slab) prefetchRuns() {
+	prefetch.String(s.cell.Partition)
+	Prefetch(s.packed.String())
+}
