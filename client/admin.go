@@ -162,8 +162,9 @@ func direct[Request, Response any](ctx context.Context, c *Client, address strin
 	var n *node
 	// A connection that is backing off repeats its last error, though the node may be back.
 	usable := func(n *node) bool { return n.address == address && n.conn.GetState() != connectivity.TransientFailure }
-	if i := slices.IndexFunc(c.nodes, usable); i >= 0 {
-		n = c.nodes[i]
+	nodes := c.nodes()
+	if i := slices.IndexFunc(nodes, usable); i >= 0 {
+		n = nodes[i]
 	} else {
 		var err error
 		if n, err = c.config.dial(address); err != nil {

@@ -42,8 +42,11 @@ const (
 
 // Config says how to reach a cluster. Only Addresses is required.
 type Config struct {
-	// Addresses are nodes, as host:port. The client fails over among these and no others, so give them all.
+	// Addresses are nodes, as host:port. The client fails over among these, so give them all. Once members have been
+	// added or removed, it also uses each member that it can reach at that member's own address.
 	Addresses []string
+	// FixedAddresses keeps the client to Addresses, whatever members the cluster has.
+	FixedAddresses bool
 	// InOrder tries Addresses in the order given. By default clients spread evenly over them.
 	InOrder bool
 	// Credential is needed by a secured cluster, and turns TLS on.
@@ -73,10 +76,10 @@ type Event struct {
 type Client struct {
 	config Config
 	// name is random. By it a cluster without credentials tells this client's leases from others'.
-	name  string
-	nodes []*node // In the order in which to try them.
-	// preferred indexes the node that last served a plain call.
-	preferred  atomic.Int64
+	name string
+	book addressBook
+	// preferred is the node that last served a plain call, if any has.
+	preferred  atomic.Pointer[node]
 	membership membership
 	// firstStore is the store that Status first gave the program, which has presumably opened it.
 	firstStore atomic.Pointer[tampv1.Store]
@@ -122,8 +125,10 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
-		c.nodes = append(c.nodes, n)
+		c.book.given = append(c.book.given, n)
 	}
+	c.book.learnt = map[string]*node{}
+	c.book.inUse.Store(&c.book.given)
 	return c, nil
 }
 
@@ -131,15 +136,12 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() error {
 	c.stop(ErrClosed)
 	c.session.close()
-	for _, s := range c.router.shortcuts {
-		s.close()
-	}
+	c.router.close()
+	c.book.stopWatching()
 	c.background.Wait()
 	c.blocks.close()
 	c.waits.close()
-	for _, n := range c.nodes {
-		_ = n.conn.Close() // It fails only when closed twice.
-	}
+	c.book.close()
 	return nil
 }
 
@@ -213,7 +215,7 @@ func (d directSockets) Clone() credentials.TransportCredentials {
 
 // roundPause is how long to hold back after this many failures in a row. Every node gets one prompt try.
 func (c *Client) roundPause(failures int, limit time.Duration) time.Duration {
-	rounds := failures / len(c.nodes)
+	rounds := failures / len(c.nodes())
 	if rounds == 0 {
 		return 0
 	}
@@ -222,7 +224,7 @@ func (c *Client) roundPause(failures int, limit time.Duration) time.Duration {
 
 // restAfterRound sleeps each time that every node has failed once more. It reports whether ctx is still live.
 func (c *Client) restAfterRound(ctx context.Context, failures int) bool {
-	if failures%len(c.nodes) != 0 {
+	if failures%len(c.nodes()) != 0 {
 		return ctx.Err() == nil
 	}
 	return sleep(ctx, c.roundPause(failures, 250*time.Millisecond))

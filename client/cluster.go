@@ -47,13 +47,20 @@ func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 	defer m.doubted.Store(false)
 	id, err := c.survey(ctx, id)
 	m.id.Store(id)
+	if id != 0 {
+		c.startWatching()
+	}
 	return id, err
 }
 
 // naming returns a context whose calls name the client and its cluster. Every cluster refuses the id 0.
 func (c *Client) naming(ctx context.Context) (context.Context, error) {
 	id, err := c.ClusterID(ctx)
-	return metadata.AppendToOutgoingContext(ctx, tampv1.ClusterHeader, tampv1.FormatClusterID(id), tampv1.ClientHeader, c.name), err
+	return c.named(ctx, id), err
+}
+
+func (c *Client) named(ctx context.Context, cluster uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, tampv1.ClusterHeader, tampv1.FormatClusterID(cluster), tampv1.ClientHeader, c.name)
 }
 
 // isOtherCluster reports whether a node refused a call because it is not of the client's cluster.
@@ -77,7 +84,8 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 		genesis *tampv1.Genesis
 		refusal *tampv1.Refusal
 	}
-	replies := make(chan reply, len(c.nodes))
+	nodes := c.nodes()
+	replies := make(chan reply, len(nodes))
 	ask := func(nodes []*node) {
 		for _, n := range nodes {
 			go func() {
@@ -86,14 +94,14 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 			}()
 		}
 	}
-	ask(c.nodes[:1])
-	unasked := c.nodes[1:]
+	ask(nodes[:1])
+	unasked := nodes[1:]
 
 	found := clusters{}
 	var denial *tampv1.Refusal
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for waiting, silent := len(c.nodes), time.Duration(0); waiting > 0 && silent < silenceLimit; {
+	for waiting, silent := len(nodes), time.Duration(0); waiting > 0 && silent < silenceLimit; {
 		select {
 		case r := <-replies:
 			waiting--
@@ -101,7 +109,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 			if r.genesis != nil {
 				found[r.address] = r.genesis
 			}
-			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.genesis, c.nodes) > len(c.nodes)) {
+			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.genesis, nodes) > len(nodes)) {
 				return id, nil
 			}
 		case <-ticker.C:
@@ -117,7 +125,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 		return 0, refusedError(denial)
 	}
 	chosen, err := found.choose(current)
-	if current == 0 && !found.hasEnough(c.nodes) && !c.config.isLocalDefault() {
+	if current == 0 && !found.hasEnough(nodes) && !c.config.isLocalDefault() {
 		return 0, err
 	}
 	return chosen, err

@@ -68,9 +68,8 @@ func (t *tries) judge(err error) error {
 func (c *Client) retry(ctx context.Context, call try) error {
 	var trouble error
 	patience := silenceLimit
-	at := int(c.preferred.Load())
+	n := c.inUseOr(c.preferred.Load())
 	for failures := 0; c.ctx.Err() == nil; {
-		n := c.nodes[at]
 		// Once every node has failed, one without a leader gets ever longer to find one.
 		linger := c.roundPause(failures, maxLinger)
 		named, err := c.naming(ctx)
@@ -86,7 +85,7 @@ func (c *Client) retry(ctx context.Context, call try) error {
 		refusal, stranger := refusalOf(err), c.isOtherCluster(err)
 		switch {
 		case err == nil:
-			c.preferred.Store(int64(at))
+			c.preferred.Store(n)
 			return nil
 		case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
 			trouble = refusedError(refusal)
@@ -102,7 +101,7 @@ func (c *Client) retry(ctx context.Context, call try) error {
 			}
 			trouble = n.trouble(err)
 			failures++
-			at = (at + 1) % len(c.nodes)
+			n = c.after(n)
 			c.restAfterRound(ctx, failures)
 		}
 		if ctx.Err() != nil {

@@ -2,6 +2,8 @@ package client
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -24,24 +26,41 @@ var errUnwanted = errors.New("the shortcut is not needed")
 // whose node fails takes its calls elsewhere, as any session does, and goes home again once they are answered.
 type router struct {
 	client    *Client
-	shortcuts []*session // One for each node.
 	routes    [maxShards]atomic.Pointer[session]
 	busyUntil time.Duration
+
+	mu        sync.Mutex
+	shortcuts []*session // One for each node that has been in use.
 }
 
 func newRouter(c *Client) *router {
-	r := &router{client: c}
-	for home := range c.config.Addresses {
-		s := newSession(c)
-		s.shortcut = &shortcut{home: home}
-		r.shortcuts = append(r.shortcuts, s)
+	return &router{client: c}
+}
+
+// shortcutsFor returns all the shortcuts, after making one for each of these nodes that has none.
+func (r *router) shortcutsFor(nodes []*node) []*session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, home := range nodes {
+		if r.client.ctx.Err() == nil && !slices.ContainsFunc(r.shortcuts, func(s *session) bool { return s.shortcut.home == home }) {
+			s := newSession(r.client)
+			s.shortcut = &shortcut{home: home}
+			r.shortcuts = append(r.shortcuts, s)
+		}
 	}
-	return r
+	return r.shortcuts
+}
+
+// close is called once the client's context has ended.
+func (r *router) close() {
+	for _, s := range r.shortcutsFor(nil) {
+		s.close()
+	}
 }
 
 // shortcut is what a session has if it is one.
 type shortcut struct {
-	home   int // An index of the client's nodes.
+	home   *node
 	wanted atomic.Bool
 }
 
@@ -56,23 +75,26 @@ func (r *router) sessionOf(shard uint32) *session {
 // update is called once a tick.
 func (r *router) update(now time.Duration) {
 	c := r.client
+	nodes := c.nodes()
+	shortcuts := r.shortcutsFor(nodes)
 	door, inFlight := c.session.state()
-	for _, s := range r.shortcuts {
+	for _, s := range shortcuts {
 		_, calls := s.state()
 		inFlight += calls
 	}
-	if inFlight >= shortcutCalls*len(c.nodes) {
+	if inFlight >= shortcutCalls*len(nodes) {
 		r.busyUntil = now + shortcutLinger
 	}
 	var routes [maxShards]*session
-	for i, s := range r.shortcuts {
-		wanted := now < r.busyUntil && door != nil && door.node != c.nodes[i]
+	for _, s := range shortcuts {
+		home := s.shortcut.home
+		wanted := now < r.busyUntil && door != nil && door.node != home && slices.Contains(nodes, home)
 		s.shortcut.wanted.Store(wanted)
 		switch st, calls := s.state(); {
 		case st == nil && wanted:
 			s.ask()
 		case st == nil:
-		case wanted && st.node == c.nodes[i]:
+		case wanted && st.node == home:
 			for shard := range routes {
 				if st.leads.Load()>>shard&1 != 0 && !st.elsewhere.Load() {
 					routes[shard] = s

@@ -73,19 +73,18 @@ type route struct {
 func (s *session) run() {
 	c := s.client
 	r := route{silenceLimit: silenceLimit}
-	for i := 0; ; i++ {
+	for n := c.nodes()[0]; ; n = c.after(n) {
 		if s.shortcut != nil && s.awaitUse() {
-			i = s.shortcut.home
+			n = s.shortcut.home
 		}
-		n := c.nodes[i%len(c.nodes)]
-		err := s.visit(n, c.nodes[(i+1)%len(c.nodes)], &r)
+		err := s.visit(n, c.after(n), &r)
 		if c.ctx.Err() != nil {
 			return
 		}
 		if errors.Is(err, errUnwanted) {
 			continue
 		}
-		if r.failures < len(c.nodes) && s.shortcut == nil {
+		if r.failures < len(c.nodes()) && s.shortcut == nil {
 			c.config.Logger.Info("leaving a node", "address", n.address, "cause", err)
 		}
 		r.failures++
@@ -110,7 +109,7 @@ func (s *session) visit(n, next *node, r *route) error {
 	ctx, end := context.WithCancelCause(named)
 	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1), doubt: make(chan struct{}, 1)}
 	linger := c.roundPause(r.failures, maxLinger)
-	st.lastResort = linger > 0 || len(c.nodes) == 1
+	st.lastResort = linger > 0 || len(c.nodes()) == 1
 
 	var pumps sync.WaitGroup
 	pumps.Go(func() {
@@ -163,7 +162,7 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		if doubted, unserved = doubted+tick, unserved+tick; st.served.Swap(false) {
 			unserved = 0
 		}
-		if !st.elsewhere.Load() || len(st.session.client.nodes) == 1 {
+		if !st.elsewhere.Load() || len(st.session.client.nodes()) == 1 {
 			doubted, unserved = 0, 0
 		} else if unserved >= maxLinger || doubted >= maxStay {
 			st.end(errElsewhere)
@@ -217,7 +216,7 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for _, n := range st.session.client.nodes {
+	for _, n := range st.session.client.nodes() {
 		if n == st.node {
 			continue
 		}

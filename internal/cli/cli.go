@@ -43,7 +43,7 @@ type commands struct {
 	Backup     backupCmd     `cmd:"" group:"Operate" help:"Make, list, check and delete backups of the catalog."`
 	Balancer   balancerCmd   `cmd:"" group:"Operate" help:"Show what the balancer is doing, or pause it."`
 	Upgrade    upgradeCmd    `cmd:"" group:"Operate" help:"Show where a rolling upgrade stands, or finish it."`
-	Node       nodeCmd       `cmd:"" group:"Operate" help:"Act on one coordinator."`
+	Node       nodeCmd       `cmd:"" group:"Operate" help:"Add, remove or act on coordinators."`
 
 	Secure  secureCmd  `cmd:"" group:"Deploy" help:"Make the keys and the root credential of a secured cluster."`
 	Server  serverCmd  `cmd:"" group:"Deploy" help:"Run a coordinator."`

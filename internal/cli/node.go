@@ -10,8 +10,10 @@ import (
 )
 
 type nodeCmd struct {
-	OkToStop okToStopCmd `cmd:"" help:"Say whether a member can be stopped now without stopping a shard."`
-	Override overrideCmd `cmd:"" help:"Make a recovering node go on without the members it waits for. Acknowledged changes may be lost."`
+	Add      addNodeCmd    `cmd:"" help:"Make empty nodes members, and move replicas to them."`
+	Remove   removeNodeCmd `cmd:"" help:"Move members' replicas to the others, and take those members out of the cluster."`
+	OkToStop okToStopCmd   `cmd:"" help:"Say whether a member can be stopped now without stopping a shard."`
+	Override overrideCmd   `cmd:"" help:"Make a recovering node go on without the members it waits for. Acknowledged changes may be lost."`
 }
 
 type overrideCmd struct {

@@ -29,7 +29,8 @@ type serverCmd struct {
 	Listen      string            `default:"${listen}" help:"The address for clients, peers and HTTP."`
 	Secrets     string            `placeholder:"DIR" help:"The folder \"node\" of \"tamp secure\". It turns on TLS and credentials."`
 	Insecure    bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
-	Name        string            `help:"This member's name, such as n2. Needed with --join."`
+	Name        string            `help:"This member's name, such as n2. Needed with --join. A node that is added takes it."`
+	Zone        string            `help:"The machines that may fail together with this one, such as a rack. A shard's replicas are kept in separate zones."`
 	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
 	Advertise   string            `placeholder:"ADDR" help:"This member's new address, if it is no longer the one given at init. The others learn it at once."`
 	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
@@ -56,6 +57,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 		Node: node.Config{
 			DataDir:       c.Data,
 			Name:          c.Name,
+			Zone:          c.Zone,
 			Join:          c.Join,
 			Advertise:     c.Advertise,
 			PeerAddresses: c.PeerAddress,

@@ -147,6 +147,9 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	if len(s.Members) > 1 {
 		g.row("Balancer", s.Balancer.GetSummary())
 	}
+	if s.Moves != "" {
+		g.row("Seats", s.Moves)
+	}
 	if s.Upgrade != "" {
 		g.row("Upgrade", s.Upgrade)
 	}

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Address returns where a member is now. The node must have a genesis.
@@ -15,22 +16,54 @@ func (n *Node) Address(member uint64) string { return n.member.Load().addresses.
 // openAddressBook keeps what it learns in the member file, so that members find each other even after all have moved.
 func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 	save := func() {
-		n.savingMoves.Lock()
-		defer n.savingMoves.Unlock()
-		if n.ctx.Err() != nil {
-			return
-		}
-		updated := proto.CloneOf(identity)
-		updated.Moves = m.addresses.Moves()
-		for _, move := range updated.Moves {
+		n.savingIdentity.Lock()
+		defer n.savingIdentity.Unlock()
+		for _, move := range m.addresses.Moves() {
 			n.cfg.Logger.Info("a member is at a new address", "member", m.name(move.Member), "address", move.Address)
 		}
-		if err := n.folder.UpdateIdentity(updated); err != nil {
-			n.fail(n.diskFault("store a member's new address", err))
-		}
+		_ = n.saveIdentity(m, m.placement()) // A failure stops the node.
 	}
 	m.addresses = transport.NewAddressBook(identity, n.cfg.PeerAddresses, save)
 	if m.addresses.Settle(n.cfg.Advertise, uint64(max(0, time.Now().UnixMilli()))) {
 		save()
 	}
+}
+
+// saveIdentity replaces the member file. The caller holds savingIdentity.
+func (n *Node) saveIdentity(m *member, p *tampv1.Placement) error {
+	if n.ctx.Err() != nil {
+		return ErrClosed
+	}
+	err := n.folder.UpdateIdentity(m.identityOf(m.id, p))
+	if err != nil {
+		err = n.diskFault("store a change of members", err)
+		n.fail(err)
+	}
+	return err
+}
+
+// identityOf returns what a member's file should hold.
+func (m *member) identityOf(id uint64, p *tampv1.Placement) *wire.Identity {
+	identity := &wire.Identity{Genesis: m.genesis, Id: id, Moves: m.addresses.Moves()}
+	if p.GetVersion() > 0 {
+		identity.Placement = p
+	}
+	return identity
+}
+
+// Addresses returns where clients can reach the members. The node must have a genesis.
+func (n *Node) Addresses() *tampv1.AddressList {
+	m := n.member.Load()
+	p := m.placement()
+	list := &tampv1.AddressList{Version: uint64(len(p.Members) - len(m.genesis.Members))}
+	for _, member := range p.Members {
+		if address := m.addresses.Advertised(member.Id); placement.HasLeft(p, member.Id) {
+			list.FormerAddresses = append(list.FormerAddresses, address)
+		} else {
+			list.Addresses = append(list.Addresses, address)
+		}
+	}
+	list.Version += uint64(len(list.FormerAddresses))
+	list.FormerAddresses = slices.DeleteFunc(list.FormerAddresses, func(address string) bool { return slices.Contains(list.Addresses, address) })
+	return list
 }

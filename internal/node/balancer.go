@@ -42,7 +42,7 @@ func (h *balancerHost) deliver(b batch, from uint64, load *wire.Load) {
 func (h *balancerHost) Self() balance.Self {
 	removed := h.member.placement().Member(h.member.id).GetState() != tampv1.MemberState_MEMBER_STATE_ACTIVE
 	self := balance.Self{DiskWait: h.member.log.wait(), Leaving: removed || h.node.leaving.Load()}
-	for i, replica := range h.member.hosted() {
+	for i, replica := range h.member.seated() {
 		v := replica.view.Load()
 		self.Replicas = append(self.Replicas, v.status)
 		if i == 0 {

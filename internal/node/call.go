@@ -82,8 +82,11 @@ func (h *shardHost) await(ctx context.Context, begin func(time.Duration, *call))
 		return err
 	case <-ctx.Done():
 		err = ctx.Err()
-	case <-h.node.ctx.Done():
-		err = ErrClosed
+	case <-h.ctx.Done():
+		err = ErrNotHosted
+		if h.node.ctx.Err() != nil {
+			err = ErrClosed
+		}
 	}
 	if c.claim() {
 		return err

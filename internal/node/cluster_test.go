@@ -209,7 +209,7 @@ func (c *testCluster) check(nodes ...*testNode) {
 	c.t.Helper()
 	for _, n := range nodes {
 		c.eventually("the node has a genesis", func() bool { return n.Genesis() != nil })
-		for _, shard := range shardsOf(placement.Initial(c.genesis), n.member.Id) {
+		for _, shard := range placement.ShardsOf(placement.Initial(c.genesis), n.member.Id) {
 			c.eventually(n.member.Name+" answers a read", func() bool {
 				return n.Read(c.t.Context(), shard, func(state *catalog.Catalog) {
 					for _, name := range c.acknowledged {

@@ -23,7 +23,7 @@ func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	if !errors.Is(err, logstore.ErrCorrupt) {
 		return boot, err
 	}
-	if len(h.members) == 1 {
+	if h.member.genesis.Replicas == 1 {
 		return boot, withoutOtherReplica(err)
 	}
 	aside, moveErr := h.node.folder.SetAside(h.id)
@@ -38,7 +38,8 @@ func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 }
 
 func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
-	if len(h.members) == 1 && boot.State == nil {
+	moving := h.placement.Load().SeatOf(h.id, h.member.id).IsMoving()
+	if h.member.genesis.Replicas == 1 && boot.State == nil && !moving {
 		return fmt.Errorf("%w: the log is missing", logstore.ErrCorrupt)
 	}
 	file := boot.State.GetSnapshot().GetFile()
@@ -71,13 +72,25 @@ func (h *shardHost) Write(w *replica.Write) {
 	h.member.log.add(logstore.Write{Shard: h.id, Write: w})
 }
 
+// inBackground runs work on snapshot files. Both closing the node and dropping the replica wait for it.
+func (h *shardHost) inBackground(work func()) {
+	h.background.Add(1)
+	h.member.snapshotWork.Go(func() {
+		defer h.background.Done()
+		work()
+	})
+}
+
 // SaveSnapshot implements replica.Env.
 func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
-	h.member.snapshotWork.Go(func() {
+	h.inBackground(func() {
 		h.node.savingSnapshot.Lock()
 		defer h.node.savingSnapshot.Unlock()
 		start := time.Now()
-		size, err := h.snapshots.Save(file, stoppableState{h.node.ctx, state})
+		size, err := h.snapshots.Save(file, stoppableState{h.ctx, state})
+		if h.ctx.Err() != nil {
+			return
+		}
 		if err != nil {
 			h.node.fail(h.node.diskFault("save a snapshot", err))
 			return
@@ -91,9 +104,9 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 	// The replica has given up any earlier one, which would only compete with this.
 	h.stopFetch()
-	ctx, stop := context.WithCancel(h.node.ctx)
+	ctx, stop := context.WithCancel(h.ctx)
 	h.stopFetch = stop
-	h.member.snapshotWork.Go(func() {
+	h.inBackground(func() {
 		defer stop()
 		start := time.Now()
 		var snapshot *wire.Snapshot
@@ -107,7 +120,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 			return err
 		})
 		switch {
-		case h.node.ctx.Err() != nil:
+		case h.ctx.Err() != nil:
 			return
 		case err != nil:
 			h.logger.Warn("could not copy a snapshot; will try again", "from", h.member.name(from), "cause", err)
@@ -121,7 +134,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 
 // DeleteSnapshot implements replica.Env.
 func (h *shardHost) DeleteSnapshot(file uint64) {
-	h.member.snapshotWork.Go(func() {
+	h.inBackground(func() {
 		if err := h.snapshots.Delete(file); err != nil {
 			h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/placement"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -44,6 +45,9 @@ func (n *Node) Unfit() string {
 	}
 	if n.leaving.Load() {
 		return "it is stopping"
+	}
+	if placement.HasLeft(m.placement(), m.id) {
+		return "it is being removed"
 	}
 	if why := n.stalled(unfitAfter); why != "" {
 		return why

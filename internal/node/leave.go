@@ -39,7 +39,7 @@ func (m *member) handOver() {
 
 // handOver returns once another member leads the shard, or none can in time.
 func (h *shardHost) handOver() {
-	if len(h.members) == 1 || !h.isLoaded() {
+	if h.member.genesis.Replicas == 1 || !h.isLoaded() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(h.node.ctx, handOverPatience)

@@ -19,11 +19,7 @@ func (n *Node) StoreLevel(ctx context.Context, member uint64, level uint32) (*wi
 	if member == m.id {
 		return levelService{node: n}.StoreLevel(ctx, request)
 	}
-	conn := n.Conn(member)
-	if conn == nil {
-		return nil, status.Errorf(codes.NotFound, "there is no member %d", member)
-	}
-	return wire.NewLevelsClient(conn).StoreLevel(ctx, request)
+	return wire.NewLevelsClient(n.Conn(member)).StoreLevel(ctx, request)
 }
 
 // levelService implements wire.LevelsServer.

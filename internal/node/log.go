@@ -25,6 +25,9 @@ type logHost struct {
 	// log is set before any shard runs.
 	log  *logstore.Log
 	wake chan struct{}
+	// forgets carries the shards whose replicas have been dropped. Each gets a value on forgotten once that is on the disk.
+	forgets   chan uint32
+	forgotten chan struct{}
 
 	mu     sync.Mutex
 	queued []logstore.Write
@@ -42,12 +45,17 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		h.node.fail(fmt.Errorf("this node cannot start: %w", err))
 		return
 	}
+	if err := h.forgetOtherSeats(boots); err != nil {
+		h.node.fail(h.node.diskFault("delete a replica that has moved", errors.Join(err, h.log.Close())))
+		return
+	}
 	var shards sync.WaitGroup
 	for _, s := range h.member.hosted() {
 		boot := boots[s.id]
 		shards.Go(func() { s.start(boot) })
 	}
 	shards.Go(h.prepareFiles)
+	shards.Go(func() { h.node.followPlacement(h.member) })
 	h.run()
 	shards.Wait()
 	if err := h.log.Close(); err != nil {
@@ -99,6 +107,13 @@ func (h *logHost) run() {
 	tidy := time.NewTicker(tidyEvery)
 	defer tidy.Stop()
 	var writes []logstore.Write
+	writeQueued := func() error {
+		h.mu.Lock()
+		writes, h.queued = h.queued, writes[:0]
+		h.mu.Unlock()
+		defer clear(writes)
+		return h.write(writes)
+	}
 	for {
 		var err error
 		select {
@@ -107,11 +122,15 @@ func (h *logHost) run() {
 		case <-tidy.C:
 			err = h.timed(h.tidy)
 		case <-h.wake:
-			h.mu.Lock()
-			writes, h.queued = h.queued, writes[:0]
-			h.mu.Unlock()
-			err = h.timed(func() error { return h.write(writes) })
-			clear(writes)
+			err = h.timed(writeQueued)
+		case shard := <-h.forgets:
+			// The replica's last write may still be queued.
+			if err = h.timed(writeQueued); err == nil {
+				err = h.timed(func() error { return h.log.Forget(shard) })
+			}
+			if err == nil {
+				signal(h.forgotten)
+			}
 		}
 		switch {
 		case errors.Is(err, logstore.ErrMarker):
@@ -142,6 +161,9 @@ func (h *logHost) write(writes []logstore.Write) error {
 	h.member.scheduler.together(func(b batch) {
 		for _, w := range writes {
 			s := h.member.shard(w.Shard)
+			if s == nil {
+				continue // It has been dropped.
+			}
 			s.noteState(w.State)
 			b.post(s.mailbox, func(now time.Duration) { s.shard.Replica().Written(now) })
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,6 @@ import (
 )
 
 const (
-	maxMembers   = 64
 	maxNameBytes = 255
 	joinEvery    = 200 * time.Millisecond
 )
@@ -32,7 +32,7 @@ func (n *Node) resume() error {
 	identity, err := n.folder.Identity()
 	switch {
 	case identity != nil:
-		if err := errors.Join(checkIdentity(identity), n.checkName(identity)); err != nil {
+		if err := cmp.Or(checkIdentity(identity), n.checkName(identity)); err != nil {
 			return fmt.Errorf("%s: %w", n.cfg.DataDir, err)
 		}
 		if err := n.upgrade(identity); err != nil {
@@ -49,7 +49,7 @@ func (n *Node) resume() error {
 	case err != nil:
 		return err
 	default:
-		n.cfg.Logger.Info("the data folder is empty; waiting for `tamp init`, or for a peer in --join", "data", n.cfg.DataDir)
+		n.cfg.Logger.Info("the data folder is empty; waiting for `tamp init`, `tamp node add`, or a peer in --join", "data", n.cfg.DataDir)
 	}
 	if len(n.cfg.Join) > 0 {
 		n.wg.Go(n.join)
@@ -113,7 +113,7 @@ var errNoSeed = errors.New("it is still empty, because it could not restore")
 
 func (n *Node) markBirth(identity *wire.Identity, seed Seed) error {
 	var births []logstore.Write
-	for _, id := range shardsOf(placement.Initial(identity.Genesis), identity.Id) {
+	for _, id := range placement.ShardsOf(placement.Initial(identity.Genesis), identity.Id) {
 		w, err := n.birth(id, seed)
 		if err != nil {
 			return err
@@ -147,7 +147,7 @@ func (n *Node) join() {
 	for {
 		for _, address := range addresses {
 			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
-			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves()}
+			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves(), Placement: reply.GetPlacement()}
 			if reply.GetFounded() {
 				if err = n.adopt(identity, nil); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
@@ -156,9 +156,9 @@ func (n *Node) join() {
 			}
 			// Only a member that shares a shard with this one can vouch for it, and --join may name none.
 			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
-			for i, m := range reply.GetGenesis().GetMembers() {
-				other := known.Address(uint64(i + 1))
-				if m.Id != reply.Id && !slices.Contains(addresses, other) && len(addresses) < len(n.cfg.Join)+maxMembers {
+			for _, m := range known.Placement().Current() {
+				other := known.Address(m.Id)
+				if m.Id != reply.Id && !slices.Contains(addresses, other) && len(addresses) < len(n.cfg.Join)+placement.MaxMembers {
 					addresses = append(addresses, other)
 				}
 			}
@@ -192,35 +192,26 @@ func (n *Node) start(identity *wire.Identity) {
 	m.transport = transport.New(transport.Config{
 		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost, StoredLevel: n.folder.Level,
 	})
-	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1)}
+	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1), forgets: make(chan uint32), forgotten: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)
 	m.balancer = newBalancerHost(n, m)
 	m.door.tickedAt.Store(int64(n.now()))
 	hosts := make([]*shardHost, genesis.Shards)
-	for _, id := range shardsOf(m.placement(), m.id) {
-		hosts[id] = newShardHost(n, m, id)
+	for _, id := range placement.ShardsOf(m.placement(), m.id) {
+		hosts[id] = newShardHost(n, m, id, m.placement())
 	}
 	m.replicas.Store(newReplicaSet(hosts))
+	m.placementChanged.Store(new(make(chan struct{})))
 	n.member.Store(m)
+	n.wg.Go(func() { n.gossip(m) })
 	n.wg.Go(func() { n.runMachines(m) })
 	n.wg.Go(func() { m.log.runReplicas(identity) })
 	n.wg.Go(func() { n.keepReserves(m) })
 	close(n.started)
 }
 
-// shardsOf returns the shards of which a member holds a replica.
-func shardsOf(p *tampv1.Placement, member uint64) []uint32 {
-	var ids []uint32
-	for id := range uint32(len(p.Shards)) {
-		if p.SeatOf(id, member) != nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 func (n *Node) checkName(identity *wire.Identity) error {
-	for _, m := range identity.Genesis.GetMembers() {
+	for _, m := range placement.Stored(identity).Members {
 		if m.GetId() == identity.Id && n.cfg.Name != "" && n.cfg.Name != m.GetName() {
 			return fmt.Errorf("the node was started with --name %s, but would be member %s; correct the name", n.cfg.Name, m.GetName())
 		}
@@ -234,16 +225,18 @@ func checkIdentity(identity *wire.Identity) error {
 	switch {
 	case g.GetClusterId() == 0:
 		return errors.New("it has no cluster id")
-	case members > maxMembers:
-		return fmt.Errorf("it has %d members; the limit is %d", members, maxMembers)
+	case members > placement.MaxMembers:
+		return fmt.Errorf("it has %d members; the limit is %d", members, placement.MaxMembers)
 	case g.Replicas != 1 && g.Replicas != 3 && g.Replicas != 5:
 		return fmt.Errorf("a shard has 1, 3 or 5 replicas, not %d", g.Replicas)
 	case int(g.Replicas) > members:
 		return fmt.Errorf("%d replicas need as many members, and there are %d", g.Replicas, members)
 	case g.Shards == 0 || g.Shards > catalog.MaxShards:
 		return fmt.Errorf("a cluster has 1 to %d shards, not %d", catalog.MaxShards, g.Shards)
-	case identity.Id == 0 || identity.Id > uint64(members):
+	case placement.Stored(identity).Member(identity.Id) == nil:
 		return fmt.Errorf("it has no member %d", identity.Id)
+	case placement.Stored(identity).Member(identity.Id).IsRemoved():
+		return ErrRemoved
 	}
 	for i, m := range g.Members {
 		if err := checkMember(m, g.Members[:i]); err != nil {

@@ -12,10 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -38,6 +40,7 @@ var (
 	ErrNotHosted  = errors.New("this node holds no replica of that shard")
 	ErrClosed     = errors.New("this node is stopping; try another")
 	ErrBadGenesis = errors.New("bad genesis")
+	ErrRemoved    = errors.New("this member has been removed from its cluster; to use the machine again, empty its data folder and run `tamp node add`")
 	ErrConflict   = errors.New("the request does not fit this node's state")
 )
 
@@ -45,8 +48,10 @@ var (
 type Config struct {
 	// DataDir is made if it is missing.
 	DataDir string
-	// Name is this member's name. Only Join needs it, but if set it must match the disk.
+	// Name is this member's name. Only Join needs it, but if set it must match the disk. A node that is added takes it.
 	Name string
+	// Zone names the machines that may fail together with this one. It may be empty.
+	Zone string
 	// Join holds addresses of members. A node with an empty disk learns its cluster from them.
 	Join []string
 	// Advertise tells the other members to reach this one here from now on. Empty leaves that as it is.
@@ -80,6 +85,8 @@ type Node struct {
 	folder  *logstore.Folder
 	markers *logstore.Markers // Nil if this machine has no place for them.
 	opened  time.Time
+	// process is random.
+	process uint64
 
 	// ctx ends when the node fails or closes, and with it every goroutine in wg.
 	ctx      context.Context
@@ -94,9 +101,10 @@ type Node struct {
 	// membership is held while the node becomes a member, and while it begins to close.
 	membership sync.Mutex
 	// damaged says why the member file cannot be read. Only joining replaces it then, never init.
-	damaged     error
-	member      atomic.Pointer[member]
-	savingMoves sync.Mutex
+	damaged error
+	member  atomic.Pointer[member]
+	// savingIdentity is held while the member file is replaced, and until what it says has taken effect.
+	savingIdentity sync.Mutex
 	// Shards grow alike, so their snapshots fall due together. They take turns at the disk and the cores.
 	savingSnapshot sync.Mutex
 }
@@ -116,6 +124,8 @@ type member struct {
 	balancer  *balancerHost
 	log       *logHost
 	replicas  atomic.Pointer[replicaSet]
+	// placementChanged is closed and replaced at each change of the placement.
+	placementChanged atomic.Pointer[chan struct{}]
 }
 
 // Open locks the data folder and starts the node. Shards load and recover in the background.
@@ -126,6 +136,9 @@ func Open(cfg Config) (*Node, error) {
 	if host, port, _ := net.SplitHostPort(cfg.Advertise); cfg.Advertise != "" &&
 		(host == "" || port == "" || net.ParseIP(host).IsUnspecified() || len(cfg.Advertise) > maxNameBytes) {
 		return nil, fmt.Errorf("--advertise is %q; give the HOST:PORT at which the other members can reach this one", cfg.Advertise)
+	}
+	if len(cfg.Name) > maxNameBytes || len(cfg.Zone) > maxNameBytes || !utf8.ValidString(cfg.Name+cfg.Zone) {
+		return nil, fmt.Errorf("--name and --zone must each be text of at most %d bytes", maxNameBytes)
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	if cfg.fs == nil {
@@ -142,7 +155,7 @@ func Open(cfg Config) (*Node, error) {
 	// The node's clock is monotonic, but starts in step with the wall clock's seconds, so that nodes share their beats.
 	opened := time.Now()
 	opened = opened.Add(-time.Duration(opened.Nanosecond()))
-	n := &Node{cfg: cfg, folder: folder, opened: opened, started: make(chan struct{}), failed: make(chan error, 1)}
+	n := &Node{cfg: cfg, folder: folder, opened: opened, process: rand.Uint64(), started: make(chan struct{}), failed: make(chan error, 1)}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
@@ -162,6 +175,7 @@ func ServerOptions() []grpc.ServerOption { return transport.ServerOptions() }
 // Register adds the peer service to a server made with ServerOptions.
 func (n *Node) Register(s grpc.ServiceRegistrar) {
 	wire.RegisterPeerServer(s, transport.NewService(receiver{n}))
+	wire.RegisterMembershipServer(s, membershipService{node: n})
 	wire.RegisterLevelsServer(s, levelService{node: n})
 }
 
@@ -201,8 +215,11 @@ func (n *Node) shutDown() error {
 	n.stop()
 	done := make(chan error, 1)
 	go func() {
-		n.membership.Lock() // An init that has begun may still start goroutines.
+		// An init or a change of placement that has begun may still start goroutines.
+		n.membership.Lock()
+		n.savingIdentity.Lock()
 		m := n.member.Load()
+		n.savingIdentity.Unlock()
 		n.membership.Unlock()
 		n.wg.Wait()
 		if m != nil {

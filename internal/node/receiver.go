@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -106,7 +107,10 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 // Founded relies on a shard starting only after all its members have answered, which they do only after init.
 func (r receiver) Founded(id uint64) bool {
 	m := r.member.Load()
-	shards := shardsOf(m.placement(), id)
+	if id > uint64(len(m.genesis.Members)) {
+		return true // It was added later, and waits for no init.
+	}
+	shards := placement.ShardsOf(m.placement(), id)
 	for _, shard := range shards {
 		if h := m.shard(shard); h != nil && h.founded.Load() {
 			return true

@@ -2,7 +2,10 @@ package node
 
 import (
 	"slices"
+	"time"
 
+	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/core/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -27,12 +30,109 @@ func (m *member) shard(id uint32) *shardHost {
 	return nil
 }
 
-func (m *member) placement() *tampv1.Placement { return m.addresses.Placement() }
+// seated returns the replicas that take part in their groups, or are recovering in order to.
+func (m *member) seated() []*shardHost {
+	return slices.DeleteFunc(slices.Clone(m.hosted()), func(h *shardHost) bool { return !isSeated(h.view.Load().status) })
+}
 
-// Placement returns the newest placement that this node knows, or nil before init. It must not be changed.
-func (n *Node) Placement() *tampv1.Placement {
-	if m := n.member.Load(); m != nil {
-		return m.placement()
+func isSeated(s *tampv1.ShardStatus) bool {
+	return s.State != tampv1.ReplicaState_REPLICA_STATE_ARRIVING && s.State != tampv1.ReplicaState_REPLICA_STATE_DEPARTED
+}
+
+// setReplica adds a replica, or with nil removes one. Only followPlacement calls it.
+func (m *member) setReplica(shard uint32, h *shardHost) {
+	byShard := slices.Clone(m.replicas.Load().byShard)
+	byShard[shard] = h
+	m.replicas.Store(newReplicaSet(byShard))
+}
+
+// followPlacement starts and drops replicas as the placement changes, until the node stops.
+func (n *Node) followPlacement(m *member) {
+	for {
+		changed := n.PlacementChanged()
+		p := m.placement()
+		for id := range m.genesis.Shards {
+			if err := n.followSeat(m, p, id); err != nil {
+				n.fail(n.diskFault("delete a replica that has moved", err))
+				return
+			}
+		}
+		if placement.HasLeft(p, m.id) {
+			m.door.mailbox.post(func(time.Duration) { m.door.door.Leave() })
+		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) followSeat(m *member, p *tampv1.Placement, shard uint32) error {
+	h, seat := m.shard(shard), p.SeatOf(shard, m.id)
+	if h != nil && h.seat == seat.GetId() {
+		h.placement.Store(p)
+		return nil
+	}
+	if h != nil {
+		if err := h.drop(); err != nil {
+			return err
+		}
+		h.logger.Info("deleted the replica, whose seat has moved")
+	}
+	if seat != nil {
+		h = newShardHost(n, m, shard, p)
+		h.logger.Info("taking a seat", "from", m.name(seat.Claimants()[0]))
+		m.setReplica(shard, h)
+		h.start(replica.Boot{})
+	}
+	return nil
+}
+
+// drop stops a replica and deletes what the disk holds of it. If the node stops first, its next boot does the rest.
+func (h *shardHost) drop() error {
+	m, stopped := h.member, h.node.ctx.Done()
+	select {
+	case <-h.loaded:
+	case <-stopped:
+		return ErrClosed
+	}
+	m.setReplica(h.id, nil)
+	if err := h.call(h.ctx, func(time.Duration) { h.dropped = true }); err != nil {
+		return err
+	}
+	h.cancel()
+	h.background.Wait()
+	select {
+	case m.log.forgets <- h.id:
+	case <-stopped:
+		return ErrClosed
+	}
+	select {
+	case <-m.log.forgotten:
+		return h.snapshots.KeepOnly(0)
+	case <-stopped:
+		return ErrClosed
+	}
+}
+
+// forgetOtherSeats runs at boot. It deletes what the disk holds of seats that the member no longer has.
+func (h *logHost) forgetOtherSeats(boots []replica.Boot) error {
+	m := h.member
+	for shard := range m.genesis.Shards {
+		host, state := m.shard(shard), boots[shard].State
+		if host != nil && (state == nil || replica.SeatOnDisk(state, m.id) == host.seat) {
+			continue
+		}
+		if state != nil {
+			if err := h.log.Forget(shard); err != nil {
+				return err
+			}
+		}
+		boots[shard] = replica.Boot{}
+		if err := h.node.folder.Snapshots(shard).KeepOnly(0); err != nil {
+			return err
+		}
 	}
 	return nil
 }

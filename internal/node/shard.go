@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,12 +22,18 @@ type shardHost struct {
 	node      *Node
 	member    *member
 	id        uint32
-	members   []uint64
+	seat      uint64
 	logger    *slog.Logger
 	mailbox   *mailbox
 	repeater  *heartbeatRepeater
 	snapshots logstore.Snapshots
 
+	// ctx ends when the node stops, or the replica is dropped. background holds its goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	// placement is the newest in which the member has this seat. The shard is given it at its next tick.
+	placement atomic.Pointer[tampv1.Placement]
 	// loaded is closed once shard is set. Events are posted only after that.
 	loaded chan struct{}
 	// founded is true once this replica has taken part in its group.
@@ -45,20 +53,30 @@ type shardHost struct {
 	rates     rates
 	measured  *catalog.Catalog
 	stopFetch func()
+	given     *tampv1.Placement
+	// dropped says that the shard takes no more turns.
+	dropped bool
 	// exchanged says that the last turn left the applying to the next. produced says that this one has something to flush.
 	exchanged, produced bool
 }
 
-func newShardHost(n *Node, m *member, id uint32) *shardHost {
+func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost {
+	seat := p.SeatOf(id, m.id)
 	h := &shardHost{
-		node: n, member: m, id: id, members: m.placement().Holders(id), logger: n.cfg.Logger.With("shard", id),
+		node: n, member: m, id: id, seat: seat.Id, logger: n.cfg.Logger.With("shard", id),
 		snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
 		stopFetch: func() {},
 	}
 	h.mailbox, h.allowCut = m.scheduler.mailbox(h), func(time.Duration) { h.shard.AllowCut() }
 	h.repeater = newHeartbeatRepeater(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
+	h.ctx, h.cancel = context.WithCancel(n.ctx)
+	h.placement.Store(p)
 	h.narrator = narrator{logger: h.logger, member: m}
-	h.view.Store(&view{status: &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}})
+	status := &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}
+	if seat.IsMoving() && seat.Holder == m.id {
+		status.State = tampv1.ReplicaState_REPLICA_STATE_ARRIVING
+	}
+	h.view.Store(&view{status: status})
 	return h
 }
 
@@ -71,9 +89,10 @@ func (h *shardHost) start(boot replica.Boot) {
 		return
 	}
 	h.noteState(boot.State)
+	h.given = h.placement.Load()
 	h.shard = shard.New(n.now(), shard.Config{
 		Genesis:   h.member.genesis,
-		Placement: h.member.placement(),
+		Placement: h.given,
 		Shard:     h.id,
 		Replica:   replica.Config{ID: h.member.id, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},
 	}, boot, h)
@@ -82,6 +101,13 @@ func (h *shardHost) start(boot replica.Boot) {
 }
 
 func (h *shardHost) tick(now time.Duration) {
+	if h.dropped {
+		return
+	}
+	if p := h.placement.Load(); p != h.given {
+		h.given = p
+		h.shard.SetPlacement(p)
+	}
 	h.repeater.tickTaken()
 	h.shard.Tick(now)
 	status, last := h.shard.Replica().Status(), h.view.Load()
@@ -94,6 +120,9 @@ func (h *shardHost) tick(now time.Duration) {
 
 // advance applies in a turn of its own if there is something to send or write first. The flusher runs in between.
 func (h *shardHost) advance(now time.Duration) (more bool) {
+	if h.dropped {
+		return false
+	}
 	if !h.exchanged {
 		h.shard.Exchange(now)
 	}

@@ -43,10 +43,14 @@ func (h *shardHost) publish(now time.Duration) {
 	h.view.Store(&view{status: status, settings: h.shard.Catalog().Settings(), at: now})
 }
 
-// Hosts reports whether this node holds a replica of a shard.
+// Hosts reports whether this node holds a seat in a shard.
 func (n *Node) Hosts(shard uint32) bool {
 	m := n.member.Load()
-	return m != nil && m.shard(shard) != nil
+	if m == nil {
+		return false
+	}
+	h := m.shard(shard)
+	return h != nil && isSeated(h.view.Load().status)
 }
 
 // Leads reports whether this node led a shard at its last tick.
@@ -67,6 +71,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status := &tampv1.NodeStatus{
 		SyncMarker:    n.markers != nil,
 		Build:         n.cfg.Build,
+		Zone:          n.cfg.Zone,
 		KnownLevel:    wire.Level,
 		Unfit:         n.Unfit(),
 		Threads:       readMetric("/sched/threads/total:threads"),
@@ -95,6 +100,10 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		shard := proto.CloneOf(v.status)
 		shard.DiskWaitMs, shard.AgeMs = uint64(m.log.wait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
 		shard.StalledRetentions = h.stalledRetentions.Load()
+		if !isSeated(shard) {
+			status.Moving = append(status.Moving, shard)
+			continue
+		}
 		status.Shards = append(status.Shards, shard)
 		if status.Settings == nil {
 			status.Settings = v.settings

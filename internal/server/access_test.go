@@ -37,6 +37,7 @@ var mayCall = map[string]string{
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
 	"Overview": "reader writer", "FindUnknown": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
+	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "",
 	"Init":         "", "Configure": "", "FinishUpgrade": "", "Override": "",
 }

@@ -16,7 +16,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// collect runs the chores of each of the node's replicas, from init until ctx ends.
+// collect runs the chores of every shard, from init until ctx ends. Each rests unless this node leads its shard.
 func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.Logger) {
 	select {
 	case <-n.Started():
@@ -25,16 +25,13 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	}
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
-		if n.Hosts(id) {
-			collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, log.With("shard", id)) })
-			runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
-			all := roster.Chores(runner.Env, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
-			collectors.Go(func() { runner.RepeatAll(ctx, all) })
-		}
+		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, log.With("shard", id)) })
+		runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
+		all := roster.Chores(runner.Env, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
+		collectors.Go(func() { runner.RepeatAll(ctx, all) })
 	}
-	if n.Hosts(catalog.ClusterShard) {
-		collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
-	}
+	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
+	collectors.Go(func() { moveSeats(ctx, n, service, log) })
 	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()
 	service.CloseStore()
@@ -83,3 +80,5 @@ type audited struct {
 }
 
 func (a audited) Leads(shard uint32) bool { return a.node.Leads(shard) }
+
+func (a audited) Hosts(shard uint32) []uint64 { return a.node.Placement().Hosts(shard) }

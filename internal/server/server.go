@@ -47,7 +47,7 @@ type Config struct {
 	Listening func(net.Addr)
 }
 
-// Run serves until ctx ends, then hands over leadership and returns nil. It returns early only on a fault.
+// Run serves until ctx ends, then hands over leadership and returns nil. It returns early on a fault, or when the member is removed.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.Default())
 	log := cfg.Node.Logger
@@ -123,6 +123,10 @@ func Run(ctx context.Context, cfg Config) error {
 	select {
 	case <-ctx.Done():
 	case err = <-n.Failed():
+	}
+	if errors.Is(err, node.ErrRemoved) {
+		log.Info("stopping, because " + err.Error())
+		err = nil
 	}
 	stopCollecting()
 	// The handover needs the peers' streams, so the node closes while the servers still run.

@@ -661,8 +661,9 @@ type JoinResponse struct {
 	// The named member's id.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// True if init is known to have reached that member. Until then it must wait for init, not join.
-	Founded       bool    `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
-	Moves         []*Move `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	Founded       bool          `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
+	Moves         []*Move       `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *JoinResponse) GetFounded() bool {
 func (x *JoinResponse) GetMoves() []*Move {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetPlacement() *v1.Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -909,12 +917,13 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"!\n" +
 	"\vJoinRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x8b\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbe\x01\n" +
 	"\fJoinResponse\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
-	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\xb6\x01\n" +
+	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x121\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\xb6\x01\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
@@ -986,22 +995,23 @@ var file_internal_wire_transport_proto_depIdxs = []int32{
 	18, // 10: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
 	19, // 11: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
 	13, // 12: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	19, // 13: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	13, // 14: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	20, // 15: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
-	4,  // 16: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	7,  // 17: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	10, // 18: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	2,  // 19: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
-	6,  // 20: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	9,  // 21: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	11, // 22: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	3,  // 23: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 13: tamp.wire.JoinResponse.placement:type_name -> tamp.v1.Placement
+	19, // 14: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	13, // 15: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	20, // 16: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
+	4,  // 17: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 18: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	10, // 19: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 20: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 21: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	9,  // 22: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 23: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 24: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }

@@ -22,6 +22,8 @@ const compareEvery = 10 * time.Second
 type Node interface {
 	// Leads reports whether it leads a shard.
 	Leads(shard uint32) bool
+	// Hosts returns the members that may have a replica of a shard.
+	Hosts(shard uint32) []uint64
 	// Statuses returns the status of each member that answers.
 	Statuses(context.Context) []*tampv1.NodeStatus
 	// LogDivergence returns once the result is applied.
@@ -36,7 +38,7 @@ func Run(ctx context.Context, node Node, member uint64, shards uint32, log *slog
 			if !node.Leads(shard) {
 				continue
 			}
-			found := compare(replicasOf(statuses, shard), member)
+			found := compare(replicasOf(statuses, shard), node.Hosts(shard), member)
 			if found == nil {
 				continue
 			}
@@ -63,7 +65,7 @@ func replicasOf(statuses []*tampv1.NodeStatus, shard uint32) map[uint64]*tampv1.
 }
 
 // compare returns what the leader should log, or nil if there is no news.
-func compare(replicas map[uint64]*tampv1.ShardStatus, leader uint64) *wire.Divergence {
+func compare(replicas map[uint64]*tampv1.ShardStatus, holders []uint64, leader uint64) *wire.Divergence {
 	own := replicas[leader]
 	// The checkpoint to compare is the newest of those that the most replicas have.
 	var number uint64
@@ -86,9 +88,9 @@ func compare(replicas map[uint64]*tampv1.ShardStatus, leader uint64) *wire.Diver
 			odd = append(odd, member)
 		}
 	}
-	// A member that was named stays so until it has been compared again.
+	// A member that was named stays so until it has been compared again, or has given up its seat.
 	for _, member := range own.GetDiverged() {
-		if _, compared := digests[member]; !compared {
+		if _, compared := digests[member]; !compared && slices.Contains(holders, member) {
 			odd = append(odd, member)
 		}
 	}

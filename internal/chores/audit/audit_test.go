@@ -35,7 +35,7 @@ func TestTheReplicaThatDiffersIsNamedUntilItAgreesAgain(t *testing.T) {
 			replicas[uint64(i+1)] = replica
 		}
 		got := "no news"
-		if found := compare(replicas, 1); found != nil {
+		if found := compare(replicas, []uint64{1, 2, 3, 4, 5}, 1); found != nil {
 			got = fmt.Sprint(found.GetMembers(), " at ", found.GetCheckpoint())
 		}
 		if got != test.want {

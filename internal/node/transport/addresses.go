@@ -40,8 +40,12 @@ func (b *AddressBook) Placement() *tampv1.Placement { return b.placement.Load() 
 
 // Address returns where to dial a member.
 func (b *AddressBook) Address(member uint64) string {
-	m := b.Placement().Member(member)
-	return cmp.Or(b.overrides[m.GetName()], b.move(member).GetAddress(), m.GetAddress())
+	return cmp.Or(b.overrides[b.Placement().Name(member)], b.Advertised(member))
+}
+
+// Advertised returns where a member is by its own word, or else where it was added.
+func (b *AddressBook) Advertised(member uint64) string {
+	return cmp.Or(b.move(member).GetAddress(), b.Placement().Member(member).GetAddress())
 }
 
 // Moves returns the latest move of each member that has moved.

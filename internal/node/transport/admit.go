@@ -103,7 +103,7 @@ func (t *Transport) processAt(ctx context.Context, address string, member uint64
 }
 
 func identify(ctx context.Context, address string, options []grpc.DialOption) (*wire.Process, error) {
-	conn, err := dial(address, options)
+	conn, err := Dial(address, options)
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func (w chunkWriter) Write(p []byte) (int, error) {
 
 // Join asks the node at an address about its peer of the given name.
 func Join(ctx context.Context, address, name string, options []grpc.DialOption) (*wire.JoinResponse, error) {
-	conn, err := dial(address, options)
+	conn, err := Dial(address, options)
 	if err != nil {
 		return nil, err
 	}

@@ -153,7 +153,7 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		if address := t.cfg.Addresses.Address(m.Id); t.processAt(ctx, address, m.Id) != 0 {
 			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
 		}
-		return &wire.JoinResponse{Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: t.cfg.Addresses.Moves()}, nil
+		return &wire.JoinResponse{Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: t.cfg.Addresses.Moves(), Placement: t.cfg.Addresses.Placement()}, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; give --name the name of the member that this node replaces", request.Name)
 }

@@ -98,7 +98,7 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	p := &peer{
 		greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process, Level: wire.Level},
 		addresses: cfg.Addresses,
-		dial:      func() (*grpc.ClientConn, error) { return dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
+		dial:      func() (*grpc.ClientConn, error) { return Dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		hangUp:    hangUp,
 	}
 	p.calls.peer = p
@@ -125,7 +125,8 @@ func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
 
 func target(address string) string { return "passthrough:///" + address }
 
-func dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
+// Dial returns a new connection to the node at an address, which need not be a member.
+func Dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(dialDirect), // It uses no proxy.

@@ -174,7 +174,7 @@ func TestQueueIsBoundedAndCutIntoParcels(t *testing.T) {
 
 func (f *far) greet(t *testing.T, greeting *wire.Greeting) (wire.Peer_CarryClient, error) {
 	t.Helper()
-	conn, err := dial(f.address, nil)
+	conn, err := Dial(f.address, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

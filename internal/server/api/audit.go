@@ -15,7 +15,13 @@ func (s *Service) Statuses(ctx context.Context) []*tampv1.NodeStatus {
 	statuses := make([]*tampv1.NodeStatus, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
-		asking.Go(func() { statuses[i] = s.askMember(ctx, m, &tampv1.StatusRequest{}).GetStatus() })
+		asking.Go(func() {
+			status := s.askMember(ctx, m, &tampv1.StatusRequest{}).GetStatus()
+			// Another node may have its address.
+			if status.GetId() == m.Id && status.GetGenesis().GetClusterId() == s.node.Genesis().ClusterId {
+				statuses[i] = status
+			}
+		})
 	}
 	asking.Wait()
 	return statuses

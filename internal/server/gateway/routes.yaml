@@ -32,5 +32,8 @@ http:
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
     - {selector: tamp.v1.Tamp.FinishUpgrade, post: /v1/upgrade/finish}
     - {selector: tamp.v1.Tamp.Override, post: /v1/override}
+    - {selector: tamp.v1.Tamp.AddNodes, post: /v1/nodes/add, body: "*"}
+    - {selector: tamp.v1.Tamp.RemoveNodes, post: /v1/nodes/remove, body: "*"}
+    - {selector: tamp.v1.Tamp.ListAddresses, get: /v1/addresses}
     - {selector: tamp.v1.Tamp.Status, get: /v1/status}
     - {selector: tamp.v1.Tamp.Overview, get: /v1/overview}

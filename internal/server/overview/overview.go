@@ -39,6 +39,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 		m.StopRisk = c.stopRisk(m.Id)
 	}
 	c.rankTables()
+	c.Moves = c.describeMoves()
 	c.warn()
 	if table != "" {
 		if c.Diagnosis = c.diagnose(table); c.Diagnosis == nil {

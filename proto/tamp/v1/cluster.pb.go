@@ -1970,6 +1970,8 @@ type ClusterStatus struct {
 	// Those that have not been removed, by id.
 	Members   []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	Placement *Placement      `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// For the operator: which seats are moving, why, and what they wait for. Empty if none is due to.
+	Moves string `protobuf:"bytes,141,opt,name=moves,proto3" json:"moves,omitempty"`
 	// Each as its leader has it, or else its most advanced replica. A shard with no replica up is left out.
 	Shards []*ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The sum of their counts and rates.
@@ -2061,6 +2063,13 @@ func (x *ClusterStatus) GetPlacement() *Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetMoves() string {
+	if x != nil {
+		return x.Moves
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetShards() []*ShardStatus {
@@ -2432,13 +2441,14 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xba\x05\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xd1\x05\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12/\n" +
 	"\amembers\x18\x04 \x03(\v2\x15.tamp.v1.MemberStatusR\amembers\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12,\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x15\n" +
+	"\x05moves\x18\x8d\x01 \x01(\tR\x05moves\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.tamp.v1.ShardStatusR\x06shards\x12,\n" +
 	"\x06totals\x18\x06 \x01(\v2\x14.tamp.v1.ShardStatusR\x06totals\x12)\n" +
 	"\aworkers\x18\a \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x12!\n" +

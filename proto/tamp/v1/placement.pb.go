@@ -352,6 +352,220 @@ func (x *Seat) GetTarget() uint64 {
 	return 0
 }
 
+type AddNodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that are running, with empty data folders. Members and clients must be able to reach them there.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The number of replicas cannot change, so any but 0 and the cluster's own is refused.
+	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddNodesRequest) Reset() {
+	*x = AddNodesRequest{}
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddNodesRequest) ProtoMessage() {}
+
+func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
+func (*AddNodesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AddNodesRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AddNodesRequest) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+type RemoveNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodesRequest) Reset() {
+	*x = RemoveNodesRequest{}
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodesRequest) ProtoMessage() {}
+
+func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RemoveNodesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ListAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer waits for up to wait_ms, and at most a minute, until the list's version is above this.
+	AfterVersion  uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	WaitMs        uint64 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAddressesRequest) Reset() {
+	*x = ListAddressesRequest{}
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAddressesRequest) ProtoMessage() {}
+
+func (x *ListAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAddressesRequest.ProtoReflect.Descriptor instead.
+func (*ListAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListAddressesRequest) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *ListAddressesRequest) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// Where clients can reach the cluster.
+type AddressList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many members have been added since init, and how many have left.
+	Version   uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Those of members that have left, where no other member is now.
+	FormerAddresses []string `protobuf:"bytes,3,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AddressList) Reset() {
+	*x = AddressList{}
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressList) ProtoMessage() {}
+
+func (x *AddressList) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressList.ProtoReflect.Descriptor instead.
+func (*AddressList) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AddressList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AddressList) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AddressList) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
+	}
+	return nil
+}
+
 var File_proto_tamp_v1_placement_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_placement_proto_rawDesc = "" +
@@ -375,7 +589,19 @@ const file_proto_tamp_v1_placement_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06former\x18\x04 \x03(\x04R\x06former\x12\x16\n" +
-	"\x06target\x18\x05 \x01(\x04R\x06target*Z\n" +
+	"\x06target\x18\x05 \x01(\x04R\x06target\"K\n" +
+	"\x0fAddNodesRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\"*\n" +
+	"\x12RemoveNodesRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"T\n" +
+	"\x14ListAddressesRequest\x12#\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"p\n" +
+	"\vAddressList\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12)\n" +
+	"\x10former_addresses\x18\x03 \x03(\tR\x0fformerAddresses*Z\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_LEAVING\x10\x01\x12\x18\n" +
@@ -394,13 +620,17 @@ func file_proto_tamp_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_tamp_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_tamp_v1_placement_proto_goTypes = []any{
-	(MemberState)(0),       // 0: tamp.v1.MemberState
-	(*Member)(nil),         // 1: tamp.v1.Member
-	(*Placement)(nil),      // 2: tamp.v1.Placement
-	(*ShardPlacement)(nil), // 3: tamp.v1.ShardPlacement
-	(*Seat)(nil),           // 4: tamp.v1.Seat
+	(MemberState)(0),             // 0: tamp.v1.MemberState
+	(*Member)(nil),               // 1: tamp.v1.Member
+	(*Placement)(nil),            // 2: tamp.v1.Placement
+	(*ShardPlacement)(nil),       // 3: tamp.v1.ShardPlacement
+	(*Seat)(nil),                 // 4: tamp.v1.Seat
+	(*AddNodesRequest)(nil),      // 5: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),   // 6: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil), // 7: tamp.v1.ListAddressesRequest
+	(*AddressList)(nil),          // 8: tamp.v1.AddressList
 }
 var file_proto_tamp_v1_placement_proto_depIdxs = []int32{
 	0, // 0: tamp.v1.Member.state:type_name -> tamp.v1.MemberState
@@ -425,7 +655,7 @@ func file_proto_tamp_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_placement_proto_rawDesc), len(file_proto_tamp_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2277,7 +2277,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2449,7 +2449,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xff\x0e\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xbf\x10\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2481,7 +2481,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x12N\n" +
 	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
-	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x125\n" +
+	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x128\n" +
+	"\bAddNodes\x12\x18.tamp.v1.AddNodesRequest\x1a\x12.tamp.v1.Placement\x12>\n" +
+	"\vRemoveNodes\x12\x1b.tamp.v1.RemoveNodesRequest\x1a\x12.tamp.v1.Placement\x12D\n" +
+	"\rListAddresses\x12\x1d.tamp.v1.ListAddressesRequest\x1a\x14.tamp.v1.AddressList\x125\n" +
 	"\x06Status\x12\x16.tamp.v1.StatusRequest\x1a\x13.tamp.v1.NodeStatus\x12<\n" +
 	"\bOverview\x12\x18.tamp.v1.OverviewRequest\x1a\x16.tamp.v1.ClusterStatusB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
@@ -2563,13 +2566,18 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CreateCredentialRequest)(nil), // 60: tamp.v1.CreateCredentialRequest
 	(*RevokeCredentialRequest)(nil), // 61: tamp.v1.RevokeCredentialRequest
 	(*ListCredentialsRequest)(nil),  // 62: tamp.v1.ListCredentialsRequest
-	(*ImportResponse)(nil),          // 63: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 64: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 65: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 66: tamp.v1.Credential
-	(*CredentialList)(nil),          // 67: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 68: tamp.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 69: tamp.v1.ClusterStatus
+	(*AddNodesRequest)(nil),         // 63: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 64: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 65: tamp.v1.ListAddressesRequest
+	(*ImportResponse)(nil),          // 66: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 67: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 68: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 69: tamp.v1.Credential
+	(*CredentialList)(nil),          // 70: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 71: tamp.v1.NodeStatus
+	(*Placement)(nil),               // 72: tamp.v1.Placement
+	(*AddressList)(nil),             // 73: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 74: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2636,41 +2644,47 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	29, // 61: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
 	27, // 62: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
 	30, // 63: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	31, // 64: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 65: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 66: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 67: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 68: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 69: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 70: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 71: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 72: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 73: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 74: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 75: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 76: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 77: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	44, // 78: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 79: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 80: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 81: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 82: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	63, // 83: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	64, // 84: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 85: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	65, // 86: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	66, // 87: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	66, // 88: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	67, // 89: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 90: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	68, // 91: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 92: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 93: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	68, // 94: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	68, // 95: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	69, // 96: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	66, // [66:97] is the sub-list for method output_type
-	35, // [35:66] is the sub-list for method input_type
+	63, // 64: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	64, // 65: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	65, // 66: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 67: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 68: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 69: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 70: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 71: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 72: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 73: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 74: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 75: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 76: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 77: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 78: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 79: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 80: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	44, // 81: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 82: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 83: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 84: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 85: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	66, // 86: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	67, // 87: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 88: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	68, // 89: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	69, // 90: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	69, // 91: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	70, // 92: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 93: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	71, // 94: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 95: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 96: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	71, // 97: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	72, // 98: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	72, // 99: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	73, // 100: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	71, // 101: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	74, // 102: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	69, // [69:103] is the sub-list for method output_type
+	35, // [35:69] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2685,6 +2699,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_adopt_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
+	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_BeginIngest)(nil),

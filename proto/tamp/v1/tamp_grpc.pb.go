@@ -48,6 +48,9 @@ const (
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
+	Tamp_AddNodes_FullMethodName         = "/tamp.v1.Tamp/AddNodes"
+	Tamp_RemoveNodes_FullMethodName      = "/tamp.v1.Tamp/RemoveNodes"
+	Tamp_ListAddresses_FullMethodName    = "/tamp.v1.Tamp/ListAddresses"
 	Tamp_Status_FullMethodName           = "/tamp.v1.Tamp/Status"
 	Tamp_Overview_FullMethodName         = "/tamp.v1.Tamp/Overview"
 )
@@ -103,6 +106,13 @@ type TampClient interface {
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
 	// so credentials are suspended.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
+	// It also keeps a member that is leaving. Status shows the moves.
+	AddNodes(ctx context.Context, in *AddNodesRequest, opts ...grpc.CallOption) (*Placement, error)
+	// Plans to move members' seats to the others, and then removes those members. They may be dead. Repeating it is safe.
+	RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*Placement, error)
+	// Tells clients of changes of members. It needs no quorum.
+	ListAddresses(ctx context.Context, in *ListAddressesRequest, opts ...grpc.CallOption) (*AddressList, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
 	Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -436,6 +446,36 @@ func (c *tampClient) Override(ctx context.Context, in *OverrideRequest, opts ...
 	return out, nil
 }
 
+func (c *tampClient) AddNodes(ctx context.Context, in *AddNodesRequest, opts ...grpc.CallOption) (*Placement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Placement)
+	err := c.cc.Invoke(ctx, Tamp_AddNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*Placement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Placement)
+	err := c.cc.Invoke(ctx, Tamp_RemoveNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) ListAddresses(ctx context.Context, in *ListAddressesRequest, opts ...grpc.CallOption) (*AddressList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddressList)
+	err := c.cc.Invoke(ctx, Tamp_ListAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -507,6 +547,13 @@ type TampServer interface {
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
 	// so credentials are suspended.
 	Override(context.Context, *OverrideRequest) (*NodeStatus, error)
+	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
+	// It also keeps a member that is leaving. Status shows the moves.
+	AddNodes(context.Context, *AddNodesRequest) (*Placement, error)
+	// Plans to move members' seats to the others, and then removes those members. They may be dead. Repeating it is safe.
+	RemoveNodes(context.Context, *RemoveNodesRequest) (*Placement, error)
+	// Tells clients of changes of members. It needs no quorum.
+	ListAddresses(context.Context, *ListAddressesRequest) (*AddressList, error)
 	Status(context.Context, *StatusRequest) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
 	Overview(context.Context, *OverviewRequest) (*ClusterStatus, error)
@@ -606,6 +653,15 @@ func (UnimplementedTampServer) FinishUpgrade(context.Context, *FinishUpgradeRequ
 }
 func (UnimplementedTampServer) Override(context.Context, *OverrideRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
+}
+func (UnimplementedTampServer) AddNodes(context.Context, *AddNodesRequest) (*Placement, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddNodes not implemented")
+}
+func (UnimplementedTampServer) RemoveNodes(context.Context, *RemoveNodesRequest) (*Placement, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveNodes not implemented")
+}
+func (UnimplementedTampServer) ListAddresses(context.Context, *ListAddressesRequest) (*AddressList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAddresses not implemented")
 }
 func (UnimplementedTampServer) Status(context.Context, *StatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -1124,6 +1180,60 @@ func _Tamp_Override_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_AddNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).AddNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_AddNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).AddNodes(ctx, req.(*AddNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_RemoveNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).RemoveNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_RemoveNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).RemoveNodes(ctx, req.(*RemoveNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_ListAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAddressesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ListAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ListAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ListAddresses(ctx, req.(*ListAddressesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -1266,6 +1376,18 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Override",
 			Handler:    _Tamp_Override_Handler,
+		},
+		{
+			MethodName: "AddNodes",
+			Handler:    _Tamp_AddNodes_Handler,
+		},
+		{
+			MethodName: "RemoveNodes",
+			Handler:    _Tamp_RemoveNodes_Handler,
+		},
+		{
+			MethodName: "ListAddresses",
+			Handler:    _Tamp_ListAddresses_Handler,
 		},
 		{
 			MethodName: "Status",

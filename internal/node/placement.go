@@ -1,0 +1,170 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/node/transport"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Shard 0 decides each placement, and members pass it to each other. Each stores it before acting on it, so a
+// member boots without shard 0, and a move that has begun ends without it.
+
+const (
+	// Members tell each other of a new placement at once. They repeat it this often for one that was cut off and removed.
+	gossipEvery = 10 * time.Second
+	// A member tries a silent one this often. One that is leaving asks this often too, since the others hang up once it is removed.
+	gossipRetry    = 500 * time.Millisecond
+	gossipPatience = 2 * time.Second
+	// A node that is being added has this long for each answer.
+	invitePatience = 5 * time.Second
+)
+
+func (m *member) placement() *tampv1.Placement { return m.addresses.Placement() }
+
+// Placement returns the newest placement that this node knows, or nil before init. It must not be changed.
+func (n *Node) Placement() *tampv1.Placement {
+	if m := n.member.Load(); m != nil {
+		return m.placement()
+	}
+	return nil
+}
+
+// PlacementChanged returns a channel that is closed at the next change. Take it before Placement. The node must have a genesis.
+func (n *Node) PlacementChanged() <-chan struct{} { return *n.member.Load().placementChanged.Load() }
+
+// LearnPlacement stores a placement that shard 0 has decided, and acts on it, unless the node has a newer one.
+func (n *Node) LearnPlacement(p *tampv1.Placement) error {
+	m, err := n.running()
+	if err != nil || !p.Supersedes(m.placement()) {
+		return err
+	}
+	if len(p.Shards) != int(m.genesis.Shards) {
+		return fmt.Errorf("a placement of %d shards cannot be this cluster's", len(p.Shards))
+	}
+	n.savingIdentity.Lock()
+	defer n.savingIdentity.Unlock()
+	if !p.Supersedes(m.placement()) {
+		return nil
+	}
+	if err := n.saveIdentity(m, p); err != nil {
+		return err
+	}
+	if p.Member(m.id).IsRemoved() {
+		n.fail(ErrRemoved)
+		return nil
+	}
+	m.transport.SetPlacement(p)
+	close(*m.placementChanged.Swap(new(make(chan struct{}))))
+	return nil
+}
+
+// gossip exchanges placements with every other member, until the node stops.
+func (n *Node) gossip(m *member) {
+	for n.ctx.Err() == nil {
+		changed := n.PlacementChanged()
+		p := m.placement()
+		ctx, cancel := context.WithCancel(n.ctx)
+		var telling sync.WaitGroup
+		for _, other := range p.Current() {
+			if other.Id != m.id {
+				telling.Go(func() { n.gossipWith(ctx, m, other.Id, p) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		cancel()
+		telling.Wait()
+	}
+}
+
+func (n *Node) gossipWith(ctx context.Context, m *member, other uint64, p *tampv1.Placement) {
+	for {
+		asking, cancel := context.WithTimeout(ctx, gossipPatience)
+		reply, err := wire.NewMembershipClient(m.transport.Conn(other)).Gossip(asking, &wire.PlacementGossip{ClusterId: m.genesis.ClusterId, Placement: p})
+		cancel()
+		rest := gossipEvery
+		if errors.Join(err, n.LearnPlacement(reply.GetPlacement())) != nil || p.Member(m.id).IsLeaving() {
+			rest = gossipRetry
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rest):
+		}
+	}
+}
+
+// Describe asks the node at an address what it is.
+func (n *Node) Describe(ctx context.Context, address string) (description *wire.NodeDescription, err error) {
+	err = n.callNode(ctx, address, func(ctx context.Context, c wire.MembershipClient) (err error) {
+		description, err = c.Describe(ctx, &wire.DescribeRequest{})
+		return err
+	})
+	return description, err
+}
+
+// Invite makes the empty node at a member's address that member. This node must have a genesis.
+func (n *Node) Invite(ctx context.Context, member uint64) error {
+	m := n.member.Load()
+	return n.callNode(ctx, m.addresses.Address(member), func(ctx context.Context, c wire.MembershipClient) error {
+		_, err := c.Invite(ctx, m.identityOf(member, m.placement()))
+		return err
+	})
+}
+
+func (n *Node) callNode(ctx context.Context, address string, call func(context.Context, wire.MembershipClient) error) error {
+	conn, err := transport.Dial(address, n.cfg.DialOptions)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, invitePatience)
+	defer cancel()
+	return call(ctx, wire.NewMembershipClient(conn))
+}
+
+// membershipService implements wire.MembershipServer.
+type membershipService struct {
+	wire.UnimplementedMembershipServer
+	node *Node
+}
+
+func (s membershipService) Gossip(_ context.Context, theirs *wire.PlacementGossip) (*wire.PlacementGossip, error) {
+	n := s.node
+	if genesis := n.Genesis(); genesis == nil || genesis.ClusterId != theirs.ClusterId {
+		return nil, status.Error(codes.PermissionDenied, "that node is not in the caller's cluster")
+	}
+	if err := n.LearnPlacement(theirs.Placement); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	reply := &wire.PlacementGossip{ClusterId: theirs.ClusterId}
+	if own := n.Placement(); own.Supersedes(theirs.Placement) {
+		reply.Placement = own
+	}
+	return reply, nil
+}
+
+func (s membershipService) Describe(context.Context, *wire.DescribeRequest) (*wire.NodeDescription, error) {
+	n := s.node
+	return &wire.NodeDescription{
+		ClusterId: n.Genesis().GetClusterId(), Member: n.ID(), Name: n.cfg.Name, Zone: n.cfg.Zone, Level: wire.Level, Process: n.process,
+	}, nil
+}
+
+func (s membershipService) Invite(_ context.Context, identity *wire.Identity) (*wire.InviteResponse, error) {
+	if err := s.node.adopt(identity, nil); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &wire.InviteResponse{}, nil
+}

@@ -1,0 +1,215 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("still waiting for " + what)
+		}
+	}
+}
+
+// settled takes the answer to a change of members, and returns the placement once that has been carried out.
+func settled(t *testing.T, c *client.Client) func(*tampv1.Placement, error) *tampv1.Placement {
+	return func(decided *tampv1.Placement, err error) (latest *tampv1.Placement) {
+		t.Helper()
+		check(t, err)
+		eventually(t, "the moves to end", func() bool {
+			status, err := c.Status(t.Context())
+			check(t, err)
+			latest = status.Placement
+			return !decided.Supersedes(latest) && latest.Settled()
+		})
+		return latest
+	}
+}
+
+func connectTo(t *testing.T, config client.Config, nodes ...*servertest.Node) *client.Client {
+	for _, n := range nodes {
+		config.Addresses = append(config.Addresses, n.Address)
+	}
+	c, err := client.New(config)
+	check(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// keepWriting commits files to several tables until it is stopped. It then checks that each acknowledged one is there, once.
+func keepWriting(t *testing.T, admin, writer *client.Client) (stopAndCheck func()) {
+	tables := []string{"a", "b", "c", "d", "e"}
+	for _, table := range tables {
+		_, err := admin.CreateTable(t.Context(), &tampv1.TableSpec{Name: table, Format: "f"})
+		check(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	stop, ended := make(chan struct{}), make(chan error, 1)
+	written := map[string]uint64{}
+	write := func(table string) error {
+		ingest, err := writer.BeginIngest(ctx, table)
+		if err != nil {
+			return err
+		}
+		defer ingest.Close()
+		_, err = ingest.Commit(ctx, &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("f"), Bytes: 1, Rows: 1}}})
+		written[table]++
+		return err
+	}
+	go func() {
+		for i := 0; ; i++ {
+			if err := write(tables[i%len(tables)]); err != nil {
+				ended <- err
+				return
+			}
+			select {
+			case <-stop:
+				ended <- nil
+				return
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+	}()
+	return func() {
+		t.Helper()
+		defer cancel()
+		close(stop)
+		check(t, <-ended)
+		for _, name := range tables {
+			if table, err := writer.GetTable(ctx, name); err != nil || table.GetFiles() != written[name] {
+				t.Errorf("table %s has %d files of %d: %v", name, table.GetFiles(), written[name], err)
+			}
+		}
+	}
+}
+
+func TestEveryMemberOfASecuredClusterIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 3, client.InitOptions{Shards: 2})
+	keys, err := access.LoadSecrets(s.folder.Node())
+	check(t, err)
+	idle := s.client("reader", s.addresses[0])
+	_, err = idle.GetTable(t.Context(), "t")
+	check(t, err)
+	stopAndCheck := keepWriting(t, s.root, s.client("writer", s.addresses...))
+
+	var added []string
+	for range 3 {
+		added = append(added, servertest.Run(t, server.Config{Secrets: keys}).Address)
+	}
+	_, stranger := newFolder(t)
+	if _, err := s.root.AddNodes(t.Context(), servertest.Run(t, server.Config{Secrets: stranger}).Address); err == nil {
+		t.Error("a node with another cluster's secrets was added")
+	}
+	settled(t, s.root)(s.root.AddNodes(t.Context(), added...))
+	eventually(t, "an idle client to learn the new addresses", func() bool { return len(idle.Addresses()) == 6 })
+	p := settled(t, s.root)(s.root.RemoveNodes(t.Context(), "n1", "n2", "n3"))
+	if current := p.Current(); len(current) != 3 || current[0].Name != "n4" {
+		t.Errorf("the members are %v", current)
+	}
+	for _, n := range s.nodes {
+		n.Stop()
+	}
+	stopAndCheck()
+	_, err = idle.GetTable(t.Context(), "t")
+	check(t, err)
+	settings, err := s.root.Configure(t.Context(), &tampv1.Settings{LeaseMs: 12_345})
+	if settings.GetLeaseMs() != 12_345 {
+		t.Errorf("the settings are %v: %v", settings, err)
+	}
+}
+
+func TestADeadMemberIsRemovedAndCannotComeBack(t *testing.T) {
+	t.Parallel()
+	doomed := node.Config{DataDir: t.TempDir()}
+	nodes := []*servertest.Node{servertest.Run(t, server.Config{Node: doomed}), servertest.StartNode(t), servertest.StartNode(t)}
+	c := connectTo(t, client.Config{}, nodes...)
+	_, err := c.Init(t.Context(), client.InitOptions{Shards: 2})
+	check(t, err)
+	stopAndCheck := keepWriting(t, c, c)
+	for _, n := range nodes {
+		eventually(t, "every member to take part", func() bool {
+			status, err := c.NodeStatus(t.Context(), n.Address)
+			return err == nil && status.Unfit == ""
+		})
+	}
+	nodes[0].Stop()
+
+	_, err = c.AddNodes(t.Context(), servertest.StartNode(t).Address)
+	check(t, err)
+	eventually(t, "status to say what the moves wait for", func() bool {
+		overview, _ := c.Overview(t.Context(), nodes[1].Address, "")
+		return strings.Contains(overview.GetMoves(), "n1, which is down: start it, or remove it")
+	})
+	settled(t, c)(c.RemoveNodes(t.Context(), "n1"))
+	nodes[1].Stop() // The new member is now needed for a majority.
+	stopAndCheck()
+
+	// It hears of its removal and stops, and from then on refuses to start.
+	doomed.MarkerDir = t.TempDir()
+	check(t, server.Run(t.Context(), server.Config{Node: doomed, Listen: "127.0.0.1:0"}))
+	if err := server.Run(t.Context(), server.Config{Node: doomed, Listen: "127.0.0.1:0"}); err == nil || !strings.Contains(err.Error(), "has been removed") {
+		t.Errorf("a removed member started: %v", err)
+	}
+}
+
+func TestALoneReplicaMovesAndItsNewHolderRestarts(t *testing.T) {
+	t.Parallel()
+	first := servertest.Start(t, 1, 2, 1, nil)[0]
+	c, fixed := connectTo(t, client.Config{}, first), connectTo(t, client.Config{FixedAddresses: true}, first)
+	stopAndCheck := keepWriting(t, fixed, c)
+	config := server.Config{Node: node.Config{DataDir: t.TempDir(), Name: "second", Zone: "b"}}
+	second := servertest.Run(t, config)
+	p := settled(t, c)(c.AddNodes(t.Context(), second.Address))
+	if again, err := c.AddNodes(t.Context(), second.Address); err != nil || len(again.Members) != 2 || p.Named("second").GetZone() != "b" {
+		t.Errorf("the members are %v, and after a repeat %v: %v", p.Members, again.GetMembers(), err)
+	}
+	eventually(t, "the client to learn the new address", func() bool { return slices.Contains(c.Addresses(), second.Address) })
+	if len(fixed.Addresses()) != 1 {
+		t.Errorf("a client with fixed addresses uses %v", fixed.Addresses())
+	}
+	settled(t, c)(c.RemoveNodes(t.Context(), "n1"))
+	first.Stop()
+	second.Stop()
+	config.Listen = second.Address
+	servertest.Run(t, config)
+	stopAndCheck()
+}
+
+func TestAChangeOfMembersThatCannotBeMadeChangesNothing(t *testing.T) {
+	t.Parallel()
+	first, stranger, empty := servertest.Start(t, 1, 1, 1, nil)[0], servertest.Start(t, 1, 1, 1, nil)[0], servertest.StartNode(t)
+	for want, request := range map[string]*tampv1.AddNodesRequest{
+		"give 1 to 64":         {},
+		"not an address":       {Addresses: []string{"nowhere"}},
+		"of another cluster":   {Addresses: []string{empty.Address, stranger.Address}},
+		"the same node":        {Addresses: []string{empty.Address, empty.Address}},
+		"replicas is fixed at": {Addresses: []string{empty.Address}, Replicas: 3},
+	} {
+		if _, err := first.AddNodes(t.Context(), request); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%v: got %v, want %q", request, err, want)
+		}
+	}
+	for name, want := range map[string]string{"n1": "replicas is fixed at", "n2": "no such member"} {
+		if _, err := first.RemoveNodes(t.Context(), &tampv1.RemoveNodesRequest{Names: []string{name}}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("removing %s: got %v, want %q", name, err, want)
+		}
+	}
+	if status, err := first.Status(t.Context(), &tampv1.StatusRequest{}); err != nil || status.Placement.Version != 0 {
+		t.Errorf("the placement is %v: %v", status.GetPlacement(), err)
+	}
+}

@@ -1,0 +1,85 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const maxListedMoves = 3
+
+// describeMoves says why seats are moving, which are, and what the rest wait for. It is empty if none is due to.
+func (c *cluster) describeMoves() string {
+	p := c.Placement
+	if p.Settled() {
+		return ""
+	}
+	var leaving, underWay, blocked []string
+	for _, m := range p.Current() {
+		if m.IsLeaving() {
+			leaving = append(leaving, m.Name)
+		}
+	}
+	for shard := range uint32(len(p.Shards)) {
+		for _, seat := range p.Shards[shard].Seats {
+			if seat.IsMoving() {
+				underWay = append(underWay, c.describeMove(shard, seat))
+			} else if why := c.whyNotMoving(shard, seat); why != "" && !slices.Contains(blocked, why) {
+				blocked = append(blocked, why)
+			}
+		}
+	}
+	moving, waiting := p.Moves()
+	reason := "to even out the members and their zones"
+	if len(leaving) > 0 {
+		reason = "to remove " + english.WordSeries(leaving, "and")
+	}
+	if moving+waiting == 0 {
+		return "sending clients elsewhere, " + reason
+	}
+	parts := slices.Concat([]string{fmt.Sprintf("%d left to move, %s", moving+waiting, reason)},
+		underWay[:min(len(underWay), maxListedMoves)], blocked[:min(len(blocked), maxListedMoves)])
+	return strings.Join(parts, "; ")
+}
+
+func (c *cluster) describeMove(shard uint32, seat *tampv1.Seat) string {
+	p := c.Placement
+	text := fmt.Sprintf("shard %d from %s to %s", shard, p.Name(seat.Former[0]), p.Name(seat.Holder))
+	status := statusOf(c.ClusterStatus, seat.Holder)
+	if status == nil {
+		return text + ", which is down"
+	}
+	if doing := cmp.Or(find(status.Moving, shard), find(status.Shards, shard)).GetRecovery(); doing != "" {
+		return text + " (" + doing + ")"
+	}
+	return text
+}
+
+// whyNotMoving names what an operator could do something about. It is empty if the seat only waits its turn, or has no target.
+func (c *cluster) whyNotMoving(shard uint32, seat *tampv1.Seat) string {
+	p := c.Placement
+	switch {
+	case seat.Target == 0:
+		return ""
+	case !leads(find(c.Shards, catalog.ClusterShard)):
+		return "no move starts while shard 0 has no leader"
+	case c.Balancer.GetPaused():
+		return `no move starts until "tamp balancer resume"`
+	}
+	for _, member := range append(p.Holders(shard), seat.Target) {
+		switch {
+		case statusOf(c.ClusterStatus, member) != nil:
+		case !p.Member(member).IsLeaving():
+			return fmt.Sprintf("some wait for %s, which is down: start it, or remove it", p.Name(member))
+		case c.Genesis.Replicas == 1:
+			return fmt.Sprintf("some wait for %s, which is down and has their only replica: start it, or restore a backup", p.Name(member))
+		}
+	}
+	return ""
+}
