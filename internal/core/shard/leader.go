@@ -85,25 +85,49 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 			continue
 		}
 		l.pending[r.requestID] = struct{}{}
-		if refusal := l.catalog.RefuseAboveLevel(cmd); refusal != nil {
-			l.answer(r, refusal)
-		} else if claim := cmd.GetClaim(); claim != nil {
-			l.receiveClaim(r, claim)
-		} else if cmd.GetRenew() != nil {
-			l.renewals = append(l.renewals, r)
-		} else if earlier := l.catalog.Committed(cmd); earlier != nil {
-			// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
-			l.answer(r, earlier)
-		} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
-			l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
-		} else if refusal := l.admit(cmd); refusal != nil {
-			l.throttledCalls++
-			l.answer(r, refusal)
+		if cmd.GetLevel() > l.catalog.Level() {
+			l.confirmLevel(r)
 		} else {
-			l.declined.add(l.now, cmd.GetDecline())
-			r.work = catalog.Work(cmd)
-			l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
+			l.take(r)
 		}
+	}
+}
+
+// confirmLevel refuses a command above the shard's level only after a linearizable read. A leader that has been
+// deposed, and does not know it yet, may have missed the end of an upgrade.
+func (l *leader) confirmLevel(r request) {
+	l.replica.Read(l.now, func(err error) {
+		switch refusal := l.catalog.RefuseAboveLevel(r.command); {
+		case l.leader != l: // The door sends it to the next leader.
+		case err != nil:
+			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the shard's leader cannot confirm its level for now"))
+		case refusal != nil:
+			l.answer(r, refusal)
+		default:
+			l.take(r)
+		}
+	})
+}
+
+// take queues a command, or answers it if that needs no entry.
+func (l *leader) take(r request) {
+	cmd := r.command
+	if claim := cmd.GetClaim(); claim != nil {
+		l.receiveClaim(r, claim)
+	} else if cmd.GetRenew() != nil {
+		l.renewals = append(l.renewals, r)
+	} else if earlier := l.catalog.Committed(cmd); earlier != nil {
+		// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
+		l.answer(r, earlier)
+	} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
+		l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
+	} else if refusal := l.admit(cmd); refusal != nil {
+		l.throttledCalls++
+		l.answer(r, refusal)
+	} else {
+		l.declined.add(l.now, cmd.GetDecline())
+		r.work = catalog.Work(cmd)
+		l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
 	}
 }
 

@@ -139,7 +139,7 @@ func (u *upgrader) tryNewCommand() {
 		value, before := pick(u.world, 1, uint64(u.now)), u.acknowledged[shard]
 		commandTo(u.process, n.server, &shard, wire.TrialCommand(value), func(outcome *wire.Outcome) {
 			switch got := wire.TrialField(outcome); {
-			case outcome == nil:
+			case outcome == nil, outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
 			case outcome.GetRefusal() != nil && before == 0:
 				u.reach("new command refused at the old level")
 			case got < max(before, value):
