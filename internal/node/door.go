@@ -21,6 +21,9 @@ type doorHost struct {
 	local     []*wire.Forward
 	forwarded bool
 
+	// busyCutAt is when a batch of this door, being busy, last made the node's leaders cut.
+	busyCutAt atomic.Int64
+
 	// Published at each tick.
 	patient           atomic.Bool
 	ready, serving    atomic.Bool
@@ -72,15 +75,27 @@ func (h *doorHost) advance(now time.Duration) bool {
 		// Commands for other nodes leave first, since they have further to go.
 		m := h.member
 		m.transport.Flush()
-		m.scheduler.together(func(b batch) {
-			for _, f := range h.local {
-				m.deliverForward(b, m.id, f)
-			}
-		})
+		m.scheduler.together(h.deliverLocal)
 		clear(h.local)
 		h.local, h.forwarded = h.local[:0], false
 	}
 	return false
+}
+
+// deliverLocal hands this node's shards their commands. A busy door has already waited for its beat, so they cut at once.
+func (h *doorHost) deliverLocal(b batch) {
+	m, cut := h.member, false
+	for _, f := range h.local {
+		m.deliverForward(b, m.id, f)
+		if s := m.loadedShard(f.Shard); s != nil && len(f.Commands) > 0 && h.door.Busy() {
+			s.waiting.Add(int64(len(f.Commands)))
+			cut = true
+		}
+	}
+	if cut {
+		h.busyCutAt.Store(int64(b.now))
+		m.allowCuts(b)
+	}
 }
 
 // Forward implements door.Env.

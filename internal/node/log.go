@@ -158,7 +158,9 @@ func (h *logHost) write(writes []logstore.Write) error {
 		return err
 	}
 	h.nextSnapshot.Store(h.log.LargestShard())
-	h.member.scheduler.together(func(b batch) {
+	// The replicas that are idle acknowledge now, and their next writes make the next sync.
+	defer h.member.flush()
+	h.member.scheduler.exchange(func(b batch) {
 		for _, w := range writes {
 			s := h.member.shard(w.Shard)
 			if s == nil {

@@ -24,7 +24,8 @@ func (r receiver) Transport() *transport.Transport {
 
 func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
 	m := r.member.Load()
-	m.scheduler.together(func(b batch) {
+	defer m.flush()
+	m.scheduler.exchange(func(b batch) {
 		for _, sm := range parcel.ShardMessages {
 			if h := m.loadedShard(sm.Shard); h != nil && sm.Message != nil {
 				b.offer(h.mailbox, func(now time.Duration) { h.shard.Replica().Receive(now, from, sm.Message) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/pace"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/timing"
 )
 
 // Even a single core gets a few loops, so that one stuck machine does not stop the rest.
@@ -68,26 +69,40 @@ func (*flusher) tick(time.Duration) {}
 
 func (f *flusher) advance(now time.Duration) bool {
 	m := f.member
-	// A leader's entries leave before its own write starts, so that the syncs overlap.
-	m.transport.Flush()
-	m.log.flush()
+	m.flush()
 	var waiting, inFlight int
 	for _, h := range m.hosted() {
 		waiting, inFlight = waiting+int(h.waiting.Load()), inFlight+int(h.inFlight.Load())
 	}
+	// A busy door's batch starts the entries. Other doors' commands wait to join them, unless it is late.
+	lateAt := time.Duration(m.door.busyCutAt.Load()) + timing.EntryBeat
+	if waiting > 0 && now < lateAt {
+		f.alarm.set(f.mailbox, now, lateAt)
+		return false
+	}
 	due, wakeAt := f.pacer.Cut(now, waiting, inFlight, m.door.patient.Load())
 	f.alarm.set(f.mailbox, now, wakeAt)
 	if due {
-		m.scheduler.together(func(b batch) {
-			for _, h := range m.hosted() {
-				if commands := h.waiting.Swap(0); commands > 0 {
-					h.inFlight.Add(commands)
-					b.post(h.mailbox, h.allowCut)
-				}
-			}
-		})
+		m.scheduler.together(m.allowCuts)
 	}
 	return false
+}
+
+// flush hands what the machines have produced to the network and to the log. A leader's entries leave before its
+// own write starts, so that the syncs overlap.
+func (m *member) flush() {
+	m.transport.Flush()
+	m.log.flush()
+}
+
+// allowCuts lets every leader that has commands waiting put them in an entry.
+func (m *member) allowCuts(b batch) {
+	for _, h := range m.hosted() {
+		if commands := h.waiting.Swap(0); commands > 0 {
+			h.inFlight.Add(commands)
+			b.post(h.mailbox, h.allowCut)
+		}
+	}
 }
 
 // An alarm gives a machine a turn by some time. Only that machine uses it.

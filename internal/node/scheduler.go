@@ -26,6 +26,12 @@ type machine interface {
 	advance(now time.Duration) (more bool)
 }
 
+// An exchanger is a machine that can answer messages and finished writes quickly, and leave the rest for a full turn.
+type exchanger interface {
+	// exchange acts on the events just delivered. It reports whether the machine needs a full turn.
+	exchange(now time.Duration) (more bool)
+}
+
 // A scheduler runs a node's machines on a few goroutines, its loops.
 //
 // Machines that have events wait in one queue. Waking a thread costs more than most turns do, so one loop serves
@@ -34,6 +40,9 @@ type machine interface {
 //
 // The queue also makes the batches. A machine that has produced messages or writes puts the flusher at its end,
 // so all the machines that were woken together share one frame to each peer, and one sync.
+//
+// Replication does not go through the queue unless it must. The goroutine that has received a frame, or finished a
+// sync, gives each idle replica a short turn itself. So an acknowledgement waits for no thread to wake, and for no apply.
 type scheduler struct {
 	clock func() time.Duration
 
@@ -51,6 +60,7 @@ type scheduler struct {
 type mailbox struct {
 	scheduler *scheduler
 	machine   machine
+	exchanger exchanger // The machine, if it is one.
 
 	events, spare []event
 	// Counted apart, so that a crowd of clients' events cannot push out a heartbeat.
@@ -58,12 +68,17 @@ type mailbox struct {
 	ticked  bool
 	// scheduled is true from when the mailbox is queued until its turn ends. again asks for another turn after that.
 	scheduled, again bool
-	queuedAt, ranAt  time.Duration
+	// slow says that the next turn must be a full one, since something other than an exchange has asked for it.
+	slow            bool
+	queuedAt, ranAt time.Duration
 	// took is the longer of its last two turns, which predicts the next.
 	took, tookLast time.Duration
 }
 
-func (s *scheduler) mailbox(m machine) *mailbox { return &mailbox{scheduler: s, machine: m} }
+func (s *scheduler) mailbox(m machine) *mailbox {
+	quick, _ := m.(exchanger)
+	return &mailbox{scheduler: s, machine: m, exchanger: quick}
+}
 
 // post adds an event that must not be lost. Its sender bounds how many are waiting.
 func (m *mailbox) post(e event) { m.scheduler.together(func(b batch) { b.post(m, e) }) }
@@ -78,6 +93,8 @@ func (m *mailbox) wake() { m.scheduler.together(func(b batch) { b.wake(m) }) }
 type batch struct {
 	*scheduler
 	now time.Duration
+	// claimed, unless nil, collects the idle exchangers that get events, in place of the queue.
+	claimed *[]*mailbox
 }
 
 // together lets add queue several machines before any of them runs, so that they share a flush.
@@ -85,7 +102,26 @@ func (s *scheduler) together(add func(batch)) {
 	now := s.clock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	add(batch{s, now})
+	add(batch{scheduler: s, now: now})
+	s.wakeLoopIfNeeded(now)
+}
+
+// exchange is together, but the caller's goroutine gives a short turn to each exchanger that was idle. The events
+// for those must be quick. The caller flushes what they produce.
+func (s *scheduler) exchange(add func(batch)) {
+	now := s.clock()
+	var claimed []*mailbox
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	add(batch{s, now, &claimed})
+	s.wakeLoopIfNeeded(now)
+	for _, m := range claimed {
+		now = s.run(m, now, true)
+		s.wakeLoopIfNeeded(now)
+	}
+}
+
+func (s *scheduler) wakeLoopIfNeeded(now time.Duration) {
 	if len(s.queue) > 0 && (len(s.idle) == s.loops || now-min(s.turnAt, s.queue[0].queuedAt) > helpAfter) {
 		s.wakeLoop(now)
 	}
@@ -110,8 +146,14 @@ func (b batch) tick(m *mailbox) {
 
 func (b batch) wake(m *mailbox) {
 	m.again = true
-	if !m.scheduled {
-		m.scheduled, m.queuedAt = true, b.now
+	m.slow = m.slow || b.claimed == nil
+	if m.scheduled {
+		return
+	}
+	m.scheduled, m.queuedAt = true, b.now
+	if b.claimed != nil && m.exchanger != nil {
+		*b.claimed = append(*b.claimed, m)
+	} else {
 		b.queue = append(b.queue, m)
 	}
 }
@@ -169,14 +211,24 @@ func (s *scheduler) hurry() {
 func (s *scheduler) turn(now time.Duration) time.Duration {
 	m := s.queue[0]
 	s.queue = s.queue[:copy(s.queue, s.queue[1:])]
-	// The machine's clock must not go back, and this loop may have waited for the lock while another ran it.
-	now = max(now, m.queuedAt, m.ranAt)
-	events, ticked := m.events, m.ticked
-	m.events, m.offered, m.ticked, m.again = m.spare, 0, false, false
+	now = max(now, m.queuedAt)
 	s.turnAt = now
 	if len(s.queue) > 0 && m.took+now-s.queue[0].queuedAt > helpAfter {
 		s.wakeLoop(now)
 	}
+	return s.run(m, now, false)
+}
+
+// run gives a machine a full or a short turn, and returns the time. It is called with the lock held, and drops it meanwhile.
+func (s *scheduler) run(m *mailbox, now time.Duration, short bool) time.Duration {
+	if short && m.slow {
+		s.queue = append(s.queue, m)
+		return now
+	}
+	// The machine's clock must not go back, and this goroutine may have waited for the lock while another ran it.
+	now = max(now, m.ranAt)
+	events, ticked := m.events, m.ticked
+	m.events, m.offered, m.ticked, m.slow, m.again = m.spare, 0, false, false, false
 	s.mu.Unlock()
 
 	// Events go before the tick: a heartbeat that has arrived must not be counted as missing.
@@ -187,14 +239,21 @@ func (s *scheduler) turn(now time.Duration) time.Duration {
 	if ticked {
 		m.machine.tick(now)
 	}
-	more := m.machine.advance(now)
+	var more bool
+	if short {
+		more = m.exchanger.exchange(now)
+	} else {
+		more = m.machine.advance(now)
+	}
 
 	ended := s.clock()
 	s.mu.Lock()
 	m.spare, m.scheduled, m.ranAt = events[:0], false, now
-	m.took, m.tookLast = max(ended-now, m.tookLast), ended-now
+	if !short {
+		m.took, m.tookLast = max(ended-now, m.tookLast), ended-now
+	}
 	if more || m.again {
-		batch{s, ended}.wake(m)
+		batch{scheduler: s, now: ended}.wake(m)
 	}
 	return ended
 }

@@ -118,6 +118,14 @@ func (h *shardHost) tick(now time.Duration) {
 	}
 }
 
+// exchange implements exchanger.
+func (h *shardHost) exchange(now time.Duration) (more bool) {
+	h.shard.Replica().Flush(now)
+	h.produced = false
+	h.countCommands()
+	return h.shard.NeedsAdvance()
+}
+
 // advance applies in a turn of its own if there is something to send or write first. The flusher runs in between.
 func (h *shardHost) advance(now time.Duration) (more bool) {
 	if h.dropped {
@@ -128,13 +136,22 @@ func (h *shardHost) advance(now time.Duration) (more bool) {
 	}
 	h.exchanged = !h.exchanged && h.produced && h.shard.Replica().HasUnapplied()
 	more = h.exchanged || h.shard.Advance(now)
-	waiting, inFlight := h.shard.Commands()
-	h.inFlight.Store(int64(inFlight))
-	if before := h.waiting.Swap(int64(waiting)); h.produced || int64(waiting) > before {
+	h.countCommands()
+	if h.produced {
 		h.produced = false
 		h.member.flusher.mailbox.wake()
 	}
 	return more
+}
+
+// countCommands tells the flusher of the leader's commands, and wakes it if more of them wait.
+func (h *shardHost) countCommands() {
+	waiting, inFlight := h.shard.Commands()
+	h.inFlight.Store(int64(inFlight))
+	before := h.waiting.Swap(int64(waiting))
+	if int64(waiting) > before {
+		h.member.flusher.mailbox.wake()
+	}
 }
 
 func (h *shardHost) isLoaded() bool {

@@ -16,6 +16,9 @@ const (
 // maxApplyBytes bounds one call of Apply, so that heartbeats go out during a long replay.
 const maxApplyBytes = 256 << 10
 
+// followerBatchBytes is how much a follower lets gather before it applies. It takes about as long as a sync, which it overlaps.
+const followerBatchBytes = 16 << 10
+
 // A member with more than this to apply would keep its shard waiting if it took over.
 const replayingBytes = 4 << 20
 
@@ -65,6 +68,19 @@ func (r *Replica) Uncommitted() int {
 
 // HasUnapplied reports whether committed entries wait for Apply.
 func (r *Replica) HasUnapplied() bool { return r.applier.index < r.log.commit }
+
+// NeedsApply reports whether anyone waits for Apply, or enough is committed to be worth it. Nobody waits for a
+// follower that serves no read, and it applies several entries in less time together than apart.
+func (r *Replica) NeedsApply() bool {
+	a := &r.applier
+	switch {
+	case a.restoring || r.reads.confirmed > 0 || r.leads() != (a.leading == r.log.term):
+		return true
+	case a.leading != 0:
+		return r.HasUnapplied() || !r.leads()
+	}
+	return r.log.bytesThrough(r.log.commit)-r.log.bytesThrough(a.index) >= followerBatchBytes
+}
 
 // Apply applies a bounded amount of what is committed and runs the reads that are ready.
 // It reports whether more remains.

@@ -118,6 +118,12 @@ func (s *Shard) Exchange(now time.Duration) {
 	s.propose()
 }
 
+// NeedsAdvance reports whether anyone waits for Advance. If not, a driver may call only the replica's Flush after
+// messages, finished writes and Forward, and leave Advance until the next tick.
+func (s *Shard) NeedsAdvance() bool {
+	return s.replica.NeedsApply() || s.leader != nil && (s.leader.hasNews() || s.leader.cutAllowed || s.leader.unproposed != nil)
+}
+
 // Advance does what the events since the last call made possible. It reports whether it should be
 // called again without waiting for another.
 func (s *Shard) Advance(now time.Duration) (more bool) {
