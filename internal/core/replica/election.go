@@ -43,9 +43,24 @@ type pace struct {
 
 func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
 
-// restartElectionTimer allows more time where votes take long to sync.
+// restartElectionTimer has a leader's followers campaign in turn. With no leader there is no order that all agree on,
+// so the time is random. Both allow more time where votes take long to sync.
 func (r *Replica) restartElectionTimer() {
-	r.election.timer = r.between(timing.MinElectionTicks, timing.MaxElectionTicks+r.syncAllowance())
+	if leader := r.peer(r.election.leader); leader != nil {
+		r.election.timer = timing.MinElectionTicks + r.placeInLine(leader)*(timing.SuccessorTicks+r.syncAllowance())
+	} else {
+		r.election.timer = r.between(timing.MinElectionTicks, timing.MaxElectionTicks+r.syncAllowance())
+	}
+}
+
+// placeInLine returns how many followers campaign before this one when a leader fails. They take turns so that they
+// do not split the vote. Groups that had the same leader start with different members, so that its shards are shared out.
+func (r *Replica) placeInLine(leader *peer) uint64 {
+	place := r.self
+	if leader.place < r.self {
+		place--
+	}
+	return (uint64(place) + r.cfg.Spread) % uint64(len(r.peers))
 }
 
 // syncAllowance is capped, because the last write may have been a stall that is over.

@@ -4,20 +4,22 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/timing"
-
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const (
 	// A message that would pass this is dropped.
 	maxQueuedBytes = 64 << 20
+	// Heartbeats may add this much to a full queue.
+	overtakingBytes = 1 << 20
 	// Counted for each message, so that small ones are bounded too.
 	messageOverheadBytes = 128
 	// A parcel holds this much, or one larger message. Small parcels keep receipts coming on a slow link.
@@ -48,13 +50,17 @@ type link struct {
 	redial chan struct{}
 
 	mu          sync.Mutex
-	queue       []*wire.Parcel
+	queue       []queuedParcel
 	queuedBytes int
-	lastBytes   int // Of the queue's last parcel.
 	// used is set by any message, and cleared when a ping falls due.
 	used atomic.Bool
 	// unflushed is set by a new parcel, and cleared by flush.
 	unflushed atomic.Bool
+}
+
+type queuedParcel struct {
+	*wire.Parcel
+	bytes int
 }
 
 func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
@@ -62,20 +68,24 @@ func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
 }
 
 // enqueue has add put one message of the given size into a waiting parcel, which leaves at the next flush or sooner.
-func (l *link) enqueue(size int, add func(*wire.Parcel)) {
+// A small message that may overtake joins the first parcel, and so waits only for what the connection has taken.
+func (l *link) enqueue(size int, overtake bool, add func(*wire.Parcel)) {
 	size += messageOverheadBytes
 	l.used.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queuedBytes+size > maxQueuedBytes {
+	place := len(l.queue) - 1
+	switch {
+	case overtake && place >= 0 && l.queuedBytes+size <= maxQueuedBytes+overtakingBytes:
+		place = 0
+	case l.queuedBytes+size > maxQueuedBytes:
 		return
-	}
-	if len(l.queue) == 0 || l.lastBytes+size > maxParcelBytes {
-		l.queue, l.lastBytes = append(l.queue, &wire.Parcel{}), 0
+	case place < 0 || l.queue[place].bytes+size > maxParcelBytes:
+		l.queue, place = append(l.queue, queuedParcel{Parcel: &wire.Parcel{}}), place+1
 		l.unflushed.Store(true)
 	}
-	add(l.queue[len(l.queue)-1])
-	l.lastBytes += size
+	add(l.queue[place].Parcel)
+	l.queue[place].bytes += size
 	l.queuedBytes += size
 }
 
@@ -85,12 +95,22 @@ func (l *link) flush() {
 	}
 }
 
-func (l *link) take() []*wire.Parcel {
+// take returns the next parcel, or nil.
+func (l *link) take() *wire.Parcel {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	parcels := l.queue
+	if len(l.queue) == 0 {
+		return nil
+	}
+	first := l.queue[0]
+	l.queue, l.queuedBytes = slices.Delete(l.queue, 0, 1), l.queuedBytes-first.bytes
+	return first.Parcel
+}
+
+func (l *link) discardQueue() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.queue, l.queuedBytes = nil, 0
-	return parcels
 }
 
 // run keeps the link connected until ctx ends. It calls failed when a connection is lost, or an attempt meets silence.
@@ -113,7 +133,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		if silent := errors.Is(err, errSilent); silent || wait == minRedialWait {
 			failed(!silent)
 		}
-		l.take() // What waited out a failure is stale.
+		l.discardQueue() // What waited out a failure is stale.
 		// One line for each kind of failure, not for each attempt.
 		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
 			reported = kind
@@ -180,7 +200,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 			return errMoved
 		}
 		if !l.used.Load() {
-			l.enqueue(0, func(*wire.Parcel) {})
+			l.enqueue(0, false, func(*wire.Parcel) {})
 			l.flush()
 		}
 		l.used.Store(false)
@@ -189,7 +209,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 
 func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
 	for {
-		for _, parcel := range l.take() {
+		for parcel := l.take(); parcel != nil; parcel = l.take() {
 			if stream.Send(parcel) != nil {
 				return
 			}

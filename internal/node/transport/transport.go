@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/socket"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -153,10 +154,11 @@ func ServerOptions() []grpc.ServerOption {
 	}
 }
 
-// Send queues a message for another replica of a shard.
+// Send queues a message for another replica of a shard. Heartbeats overtake what waits, so that one shard's backlog
+// of entries does not cost another its leader.
 func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 	if p := t.peer(to); p != nil {
-		p.replica.enqueue(m.SizeVT(), func(parcel *wire.Parcel) {
+		p.replica.enqueue(m.SizeVT(), replica.IsHeartbeat(m), func(parcel *wire.Parcel) {
 			parcel.ShardMessages = append(parcel.ShardMessages, &wire.ShardMessage{Shard: shard, Message: m})
 		})
 	}
@@ -165,14 +167,14 @@ func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 // Forward queues a door's commands for a shard on another member.
 func (t *Transport) Forward(to uint64, f *wire.Forward) {
 	if p := t.peer(to); p != nil {
-		p.door.enqueue(f.SizeVT(), func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
+		p.door.enqueue(f.SizeVT(), false, func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
 	}
 }
 
 // Report queues a shard's report for another member's door.
 func (t *Transport) Report(to uint64, r *wire.Report) {
 	if p := t.peer(to); p != nil {
-		p.door.enqueue(r.SizeVT(), func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
+		p.door.enqueue(r.SizeVT(), false, func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
 	}
 }
 
@@ -180,7 +182,7 @@ func (t *Transport) Report(to uint64, r *wire.Report) {
 func (t *Transport) Broadcast(load *wire.Load) {
 	size := load.SizeVT()
 	for _, p := range t.allPeers() {
-		p.door.enqueue(size, func(parcel *wire.Parcel) { parcel.Loads = append(parcel.Loads, load) })
+		p.door.enqueue(size, false, func(parcel *wire.Parcel) { parcel.Loads = append(parcel.Loads, load) })
 		p.door.flush()
 	}
 }

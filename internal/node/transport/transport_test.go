@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -165,10 +166,30 @@ func TestQueueIsBoundedAndCutIntoParcels(t *testing.T) {
 	l := newLink(nil, wire.Lane_LANE_DOOR, nil)
 	const size = maxParcelBytes/4 - messageOverheadBytes
 	for range 2 * maxQueuedBytes / size {
-		l.enqueue(size, func(p *wire.Parcel) { p.Forwards = append(p.Forwards, nil) })
+		l.enqueue(size, false, func(p *wire.Parcel) { p.Forwards = append(p.Forwards, nil) })
 	}
-	if parcels := l.take(); len(parcels) != maxQueuedBytes/maxParcelBytes || len(parcels[0].Forwards) != 4 {
+	if parcels := l.queue; len(parcels) != maxQueuedBytes/maxParcelBytes || len(parcels[0].Forwards) != 4 {
 		t.Errorf("queued %d parcels of %d messages", len(parcels), len(parcels[0].Forwards))
+	}
+}
+
+func TestAHeartbeatOvertakesAFullQueueOfEntries(t *testing.T) {
+	l := newLink(nil, wire.Lane_LANE_REPLICA, nil)
+	tr := &Transport{}
+	tr.peers.Store(&map[uint64]*peer{2: {replica: l}})
+	send := func(shard uint32, m *wire.RaftMessage) {
+		tr.Send(2, shard, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: m}})
+	}
+	for _, size := range []int{maxParcelBytes, 1} {
+		entries := []*wire.LogEntry{{Data: make([]byte, size)}}
+		for before := -1; l.queuedBytes > before; {
+			before = l.queuedBytes
+			send(0, &wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: entries})
+		}
+	}
+	send(1, &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat)})
+	if next := l.take().ShardMessages; next[len(next)-1].Shard != 1 {
+		t.Errorf("the heartbeat is not in the next of %d parcels", len(l.queue)+1)
 	}
 }
 
