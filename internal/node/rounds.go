@@ -17,6 +17,7 @@ const minLoops, maxLoops = 4, 16
 func (n *Node) runMachines(m *member) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	defer m.scheduler.stopExchanges()
 	for range min(max(runtime.NumCPU(), minLoops), maxLoops) {
 		loops.Go(func() { m.scheduler.loop(n.ctx.Done()) })
 	}

@@ -54,6 +54,9 @@ type scheduler struct {
 	loops int
 	// turnAt is when a turn last began, or a loop was last woken.
 	turnAt time.Duration
+	// exchanges counts the calls of exchange that are under way. None begins once stopped is set.
+	exchanges sync.WaitGroup
+	stopped   bool
 }
 
 // A mailbox carries events to one machine, in order.
@@ -113,12 +116,25 @@ func (s *scheduler) exchange(add func(batch)) {
 	var claimed []*mailbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.stopped {
+		return
+	}
+	s.exchanges.Add(1)
+	defer s.exchanges.Done()
 	add(batch{s, now, &claimed})
 	s.wakeLoopIfNeeded(now)
 	for _, m := range claimed {
 		now = s.run(m, now, true)
 		s.wakeLoopIfNeeded(now)
 	}
+}
+
+// stopExchanges waits for the short turns that are under way, and allows no more.
+func (s *scheduler) stopExchanges() {
+	s.mu.Lock()
+	s.stopped = true
+	s.mu.Unlock()
+	s.exchanges.Wait()
 }
 
 func (s *scheduler) wakeLoopIfNeeded(now time.Duration) {

@@ -67,3 +67,58 @@ func TestAStuckMachineHoldsUpNoOtherAndGetsItsEventsLater(t *testing.T) {
 		}
 	})
 }
+
+// replier is an exchanger that notes its turns.
+type replier struct {
+	turns    []string
+	needMore bool
+}
+
+func (r *replier) tick(time.Duration) {}
+
+func (r *replier) advance(time.Duration) bool {
+	r.turns = append(r.turns, "full")
+	return false
+}
+
+func (r *replier) exchange(time.Duration) bool {
+	r.turns = append(r.turns, "short")
+	return r.needMore
+}
+
+func TestAnExchangeRunsOnItsCallerUnlessTheMachineIsBusy(t *testing.T) {
+	withLoops(t, func(t *testing.T, s *scheduler) {
+		r := &replier{}
+		m := s.mailbox(r)
+		deliver := func() {
+			s.exchange(func(b batch) { b.post(m, func(time.Duration) { r.turns = append(r.turns, "event") }) })
+		}
+		expect := func(want ...string) {
+			t.Helper()
+			if !slices.Equal(r.turns, want) {
+				t.Errorf("the turns were %v, not %v", r.turns, want)
+			}
+			r.turns = nil
+		}
+		deliver()
+		expect("event", "short")
+
+		r.needMore = true
+		deliver()
+		synctest.Wait()
+		expect("event", "short", "full")
+
+		release := make(chan struct{})
+		m.post(func(time.Duration) { <-release })
+		synctest.Wait()
+		deliver()
+		close(release)
+		synctest.Wait()
+		expect("full", "event", "full")
+
+		s.stopExchanges()
+		deliver()
+		synctest.Wait()
+		expect()
+	})
+}

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"slices"
 	"time"
-
-	"github.com/quarrystone/tamp/internal/core/timing"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -188,7 +186,7 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 }
 
 // PeerLost says that the connection to a member has broken, as it does at once when a process dies. If that member
-// leads, its followers need not wait out its silence. They campaign in turn, so that they do not split the vote.
+// leads, its followers need not wait out its silence.
 // A false alarm does no harm: the others still hear the leader, and refuse the pre-vote.
 func (r *Replica) PeerLost(member uint64) {
 	leader := r.peer(r.election.leader)
@@ -197,10 +195,7 @@ func (r *Replica) PeerLost(member uint64) {
 	}
 	_ = r.raft.ForgetLeader() // It never fails.
 	r.drain()
-	others := slices.DeleteFunc(slices.Clone(r.log.seats), func(id uint64) bool { return id == leader.id })
-	// Groups that had the same leader start with different members, so that its shards are shared out.
-	place := (uint64(slices.Index(others, r.seat)) + r.cfg.Spread) % uint64(len(others))
-	r.election.timer = 1 + place*timing.SuccessorTicks
+	r.election.timer = 1 + r.placeInLine(leader)*timing.SuccessorTicks
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.

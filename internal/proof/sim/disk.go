@@ -112,7 +112,7 @@ func (h *host) Write(write *replica.Write) {
 				h.reviewOutage()
 			}
 			h.shard.Replica().Written(h.clock())
-			h.wake(&h.loop)
+			h.exchange()
 		})
 		h.trip("write")
 	})

@@ -153,6 +153,19 @@ func (s *server) startHost(g *group, d *disk) *host {
 	return h
 }
 
+// exchange follows a message or a finished write. As in a node, an idle replica answers at once, and advances only if it must.
+func (h *host) exchange() {
+	if h.loop.due {
+		return
+	}
+	h.shard.Replica().Flush(h.clock())
+	if h.shard.NeedsAdvance() {
+		h.wake(&h.loop) // That inspects it too. Until then its catalog may not yet have been restored.
+	} else {
+		h.inspect()
+	}
+}
+
 func (h *host) load() replica.Boot {
 	d := h.disk
 	var boot replica.Boot
@@ -285,7 +298,7 @@ func (h *host) Send(to uint64, m *wire.ReplicaMessage) {
 	h.send(from, to, func(peer *server) {
 		other := peer.hosts[h.group.id]
 		other.shard.Replica().Receive(peer.clock(), from, decode[wire.ReplicaMessage](h.world, data))
-		peer.wake(&other.loop)
+		other.exchange()
 	})
 }
 
