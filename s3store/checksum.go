@@ -2,7 +2,6 @@ package s3store
 
 import (
 	"context"
-	"crypto/md5"
 	"encoding/base64"
 	"encoding/binary"
 	"hash"
@@ -43,23 +42,22 @@ func encodeCRC(sum uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 }
 
-func encodeMD5(body []byte) string {
-	sum := md5.Sum(body)
-	return base64.StdEncoding.EncodeToString(sum[:])
-}
-
 // sendBody makes one try at a PUT, with the checksums that the server is known to check. It returns the answer's headers.
-func (s *Store) sendBody(ctx context.Context, r request, mode int32) (answered http.Header, err error) {
+func (s *Store) sendBody(ctx context.Context, r request, body payload, mode int32) (answered http.Header, err error) {
 	header := http.Header{"Content-Type": {contentType}}
 	maps.Copy(header, r.header)
 	if mode != sendMD5 {
-		header[crcHeader] = []string{encodeCRC(crc32.Checksum(r.body, castagnoli))}
+		header[crcHeader] = []string{encodeCRC(body.crc)}
 	}
 	if mode != sendCRC32C {
-		header["Content-Md5"] = []string{encodeMD5(r.body)}
+		sum, err := encodeMD5(body.SectionReader)
+		if err != nil {
+			return nil, err
+		}
+		header["Content-Md5"] = []string{sum}
 	}
 	withSums := r
-	withSums.header = header
+	withSums.header, withSums.body = header, body.SectionReader
 	err = s.send(ctx, withSums, func(answer *http.Response) error {
 		answered = answer.Header
 		return nil
@@ -71,9 +69,9 @@ func (s *Store) sendBody(ctx context.Context, r request, mode int32) (answered h
 	case err == nil && mode == sendCRC32C:
 		// Another server now has the address, and it may have checked nothing.
 		s.checksums.Store(sendBoth)
-		return s.sendBody(ctx, r, sendBoth)
+		return s.sendBody(ctx, r, body, sendBoth)
 	case unsupported(err):
-		if answered, err = s.sendBody(ctx, r, sendMD5); err == nil {
+		if answered, err = s.sendBody(ctx, r, body, sendMD5); err == nil {
 			s.checksums.Store(sendMD5)
 		}
 	}

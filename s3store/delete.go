@@ -85,8 +85,12 @@ func (s *Store) deleteTogether(ctx context.Context, pending map[string]bool, fai
 		Deleted []object
 		Error   []struct{ Key, Code string }
 	}
-	header := http.Header{"Content-Md5": {encodeMD5(document)}, "Content-Type": {"application/xml"}}
-	err = s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, header: header, body: document},
+	sum, err := encodeMD5(sectionOf(document))
+	if err != nil {
+		return err
+	}
+	header := http.Header{"Content-Md5": {sum}, "Content-Type": {"application/xml"}}
+	err = s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, header: header, body: sectionOf(document)},
 		func(answer *http.Response) error { return readDocument(answer, &result) })
 	if err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -17,12 +15,23 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// A partPlan says how a body is sent. One of up to bytes takes one PUT. A larger one goes in parts of that size, which
+// grow only to stay within S3's count, atOnce at a time.
+type partPlan struct {
+	bytes  int64
+	atOnce int
+}
+
+var (
+	// A file of the default target size is sent in one round of requests.
+	partsInPlace = partPlan{partBytes, 9}
+	// Each of these parts is held in memory while it is sent.
+	partsInBuffers = partPlan{partBytes / 2, 2}
+)
+
 const (
-	// An object of up to partBytes takes one PUT. Parts grow only to stay within S3's count.
-	partBytes = 8 << 20
-	maxParts  = 10000
-	// Each part that is being sent is held in memory.
-	partsAtOnce = 3
+	partBytes = 16 << 20
+	maxParts = 10000
 	// A server that copies bytes before it answers does so this many times faster than the slowest network.
 	serverCopyFactor = 64
 
@@ -50,7 +59,7 @@ type sentPart struct {
 	ChecksumCRC32C string `xml:",omitempty"`
 }
 
-func (s *Store) putParts(ctx context.Context, path string, body io.Reader, size int64) error {
+func (s *Store) putParts(ctx context.Context, path string, size int64, plan partPlan, next partSource) error {
 	u := &upload{Multipart: Multipart{Path: path}, withCRC: s.checksums.Load() != sendMD5}
 	err := s.do(ctx, call{verb: "starting to write", path: path, writes: true}, func(ctx context.Context) error {
 		err := s.begin(ctx, u)
@@ -63,7 +72,7 @@ func (s *Store) putParts(ctx context.Context, path string, body io.Reader, size 
 	if err != nil {
 		return err
 	}
-	err = s.sendParts(ctx, u, body, size)
+	err = s.sendParts(ctx, u, size, plan, next)
 	if err == nil {
 		err = s.complete(ctx, u, size)
 	}
@@ -96,47 +105,42 @@ func (s *Store) begin(ctx context.Context, u *upload) error {
 	})
 }
 
-func (s *Store) sendParts(ctx context.Context, u *upload, body io.Reader, size int64) error {
-	each := max(partBytes, size/maxParts+1)
+func (s *Store) sendParts(ctx context.Context, u *upload, size int64, plan partPlan, next partSource) error {
+	each := max(plan.bytes, size/maxParts+1)
 	u.parts = make([]sentPart, (size+each-1)/each)
-	free := make(chan []byte, partsAtOnce)
-	for range partsAtOnce {
-		free <- nil
-	}
 	senders, ctx := errgroup.WithContext(ctx)
+	// One of these goroutines takes the parts from the source.
+	senders.SetLimit(1 + plan.atOnce)
 	senders.Go(func() error {
 		for i := range u.parts {
-			data := <-free
 			if err := ctx.Err(); err != nil {
 				return fmt.Errorf("writing %s: %w", u.Path, err)
 			}
-			length := min(each, size-int64(i)*each)
-			if data == nil {
-				data = make([]byte, length)
+			offset := int64(i) * each
+			var body payload
+			part, err := next(offset, min(each, size-offset))
+			if err == nil {
+				body, err = newPayload(part)
 			}
-			data = data[:length]
-			if _, err := io.ReadFull(body, data); err != nil {
+			if err != nil {
 				return fmt.Errorf("reading the body of %s: %w", u.Path, err)
 			}
-			u.crc = crc32.Update(u.crc, castagnoli, data)
-			senders.Go(func() error {
-				defer func() { free <- data }()
-				return s.sendPart(ctx, u, i, data)
-			})
+			u.crc = joinCRCs(u.crc, body.crc, body.Size())
+			senders.Go(func() error { return s.sendPart(ctx, u, i, body) })
 		}
 		return nil
 	})
 	return senders.Wait()
 }
 
-func (s *Store) sendPart(ctx context.Context, u *upload, index int, data []byte) error {
-	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}, body: data}
-	return s.do(ctx, call{verb: "writing a part of", path: u.Path, writes: true, bytes: len(data)}, func(ctx context.Context) error {
+func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload) error {
+	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}}
+	return s.do(ctx, call{verb: "writing a part of", path: u.Path, writes: true, bytes: int(body.Size())}, func(ctx context.Context) error {
 		mode := int32(sendMD5)
 		if u.withCRC {
 			mode = s.checksums.Load()
 		}
-		answered, err := s.sendBody(ctx, r, mode)
+		answered, err := s.sendBody(ctx, r, body, mode)
 		u.parts[index] = sentPart{PartNumber: index + 1, ETag: answered.Get("Etag")}
 		if u.withCRC {
 			u.parts[index].ChecksumCRC32C = answered.Get(crcHeader)
@@ -153,7 +157,7 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 	if err != nil {
 		return err
 	}
-	r := request{method: http.MethodPost, path: u.Path, query: url.Values{"uploadId": {u.ID}}, header: http.Header{"Content-Type": {"application/xml"}}, body: document}
+	r := request{method: http.MethodPost, path: u.Path, query: url.Values{"uploadId": {u.ID}}, header: http.Header{"Content-Type": {"application/xml"}}, body: sectionOf(document)}
 	if u.wholeCRC {
 		r.header.Set(crcHeader, encodeCRC(u.crc))
 		r.header.Set(checksumTypeHeader, fullObject)

@@ -33,7 +33,8 @@ type request struct {
 	path   string
 	query  url.Values
 	header http.Header
-	body   []byte
+	// body is nil if there is none.
+	body *io.SectionReader
 }
 
 // send makes one try. It calls read, which may be nil, only for an answer that reports success, and returns any other as an *s3Error.
@@ -87,10 +88,10 @@ func (s *Store) sign(ctx context.Context, r request, keys aws.Credentials) (*htt
 	header["X-Amz-Content-Sha256"], header["User-Agent"] = []string{unsignedPayload}, []string{"tamp"}
 	target := &url.URL{Scheme: s.scheme, Host: s.host, Path: s.base + "/" + r.path, RawQuery: r.query.Encode()}
 	target.RawPath = s3utils.EncodePath(target.Path)
-	signed := (&http.Request{Method: r.method, URL: target, Header: header, ContentLength: int64(len(r.body))}).WithContext(ctx)
-	if len(r.body) > 0 {
-		signed.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(r.body)), nil }
-		signed.Body = io.NopCloser(bytes.NewReader(r.body))
+	signed := (&http.Request{Method: r.method, URL: target, Header: header}).WithContext(ctx)
+	if r.body != nil && r.body.Size() > 0 {
+		signed.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(fromStart(r.body)), nil }
+		signed.Body, signed.ContentLength = io.NopCloser(fromStart(r.body)), r.body.Size()
 	}
 	return signed, s.signer.SignHTTP(ctx, keys, signed, unsignedPayload, "s3", s.region, time.Now().Add(time.Duration(s.clockOffset.Load())))
 }

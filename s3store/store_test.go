@@ -228,7 +228,15 @@ func wantUploads(t *testing.T, s *Store, prefix string, n int) []Multipart {
 
 func testMultipart(t *testing.T, config *tampv1.Store) {
 	data := randomBytes(2*partBytes + 1)
-	roundTrip(t, open(t, config), "multipart/whole", data)
+	direct := open(t, config)
+	roundTrip(t, direct, "multipart/whole", data)
+	// A body that can only be read in order goes through buffers.
+	if err := direct.PutStream(t.Context(), "multipart/whole", bytes.NewReader(data[partBytes:]), partBytes+1); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := get(t.Context(), direct, "multipart/whole", 0, len(data)); err != nil || !bytes.Equal(got, data[partBytes:]) {
+		t.Fatalf("read %d bytes: %v", len(got), err)
+	}
 
 	s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.URL.Query().Get("partNumber") == "2" {
@@ -247,10 +255,10 @@ func testMultipart(t *testing.T, config *tampv1.Store) {
 func testAbandonedUploads(t *testing.T, config *tampv1.Store) {
 	s, ctx := open(t, config), t.Context()
 	for _, path := range []string{"abandoned/1/a", "abandoned/1/a", "abandoned/2/b", "abandoned-beside"} {
-		u := &upload{Multipart: Multipart{Path: path}}
+		u := &upload{Multipart: Multipart{Path: path}, parts: make([]sentPart, 1)}
 		err := s.begin(ctx, u)
 		if err == nil {
-			err = s.sendParts(ctx, u, strings.NewReader("x"), 1)
+			err = s.sendPart(ctx, u, 0, payload{SectionReader: sectionOf([]byte("x"))})
 		}
 		if err != nil {
 			t.Fatal(err)

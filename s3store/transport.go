@@ -46,12 +46,20 @@ type connection struct {
 func newTransport() *transport {
 	return &transport{standard: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialDirect,
 		TLSHandshakeTimeout: tlsTimeout,
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}}
+}
+
+func dialDirect(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return socket.Direct(conn), nil
 }
 
 var requestBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

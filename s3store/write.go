@@ -17,29 +17,57 @@ const (
 	maxCopyBytes = 5 << 30
 )
 
-// Put implements worker.Store. It reads size bytes from where body stands, once. The object appears
-// whole or not at all.
+// Put implements worker.Store. It stores size bytes from where body stands. The object appears whole or not at all.
+//
+// A body that is also an [io.ReaderAt] is sent from where it lies, many parts at once. Any other is read once, through buffers.
 func (s *Store) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
-	return s.PutStream(ctx, path, body, size)
+	source, ok := body.(io.ReaderAt)
+	if !ok {
+		return s.PutStream(ctx, path, body, size)
+	}
+	start, err := body.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return fmt.Errorf("reading the body of %s: %w", path, err)
+	}
+	borrowed := &borrowedBody{source: source}
+	defer borrowed.giveBack()
+	return s.put(ctx, path, size, partsInPlace, func(offset, length int64) (*io.SectionReader, error) {
+		return io.NewSectionReader(borrowed, start+offset, length), nil
+	})
 }
 
-// PutStream is Put for a body that cannot seek.
+// PutStream is Put for a body that can only be read in order.
 func (s *Store) PutStream(ctx context.Context, path string, body io.Reader, size int64) error {
+	return s.put(ctx, path, size, partsInBuffers, func(_, length int64) (*io.SectionReader, error) {
+		data := make([]byte, length)
+		_, err := io.ReadFull(body, data)
+		return sectionOf(data), err
+	})
+}
+
+// A partSource gives the parts of a body. It is called for each in turn.
+type partSource func(offset, length int64) (*io.SectionReader, error)
+
+func (s *Store) put(ctx context.Context, path string, size int64, plan partPlan, next partSource) error {
 	if err := checkPath(path); err != nil {
 		return err
 	}
 	if size < 0 {
 		return fmt.Errorf("writing %s: no object has %d bytes", path, size)
 	}
-	if size > partBytes {
-		return s.putParts(ctx, path, body, size)
+	if size > plan.bytes {
+		return s.putParts(ctx, path, size, plan, next)
 	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(body, data); err != nil {
+	var body payload
+	whole, err := next(0, size)
+	if err == nil {
+		body, err = newPayload(whole)
+	}
+	if err != nil {
 		return fmt.Errorf("reading the body of %s: %w", path, err)
 	}
-	return s.do(ctx, call{verb: "writing", path: path, writes: true, bytes: len(data)}, func(ctx context.Context) error {
-		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption, body: data}, s.checksums.Load())
+	return s.do(ctx, call{verb: "writing", path: path, writes: true, bytes: int(size)}, func(ctx context.Context) error {
+		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption}, body, s.checksums.Load())
 		return err
 	})
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"hash/crc32"
 	"io"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -13,15 +14,21 @@ type Output struct {
 	task    *Task
 	name    string
 	scratch *Scratch
+	// checksum is taken as the bytes arrive, while they are in the processor's cache.
+	checksum uint32
 }
 
 // Create starts an output. Finish it, or Close it to discard it.
-func (t *Task) Create(name string) *Output { return &Output{t, name, t.NewScratch()} }
+func (t *Task) Create(name string) *Output {
+	return &Output{task: t, name: name, scratch: t.NewScratch()}
+}
 
 // Write implements [io.Writer].
 func (o *Output) Write(p []byte) (int, error) {
 	o.task.Progress()
-	return o.scratch.Write(p)
+	n, err := o.scratch.Write(p)
+	o.checksum = crc32.Update(o.checksum, castagnoli, p[:n])
+	return n, err
 }
 
 // Size returns the bytes written so far.
@@ -33,7 +40,7 @@ func (o *Output) ReadAt(p []byte, offset int64) (int, error) { return o.scratch.
 // Finish uploads and closes the output. It returns a file with its path, size and checksum, for the caller to complete.
 func (o *Output) Finish(ctx context.Context) (*tampv1.File, error) {
 	defer o.Close()
-	return o.task.Upload(ctx, o.name, io.NewSectionReader(o, 0, o.Size()), o.Size())
+	return o.task.put(ctx, o.name, io.NewSectionReader(o, 0, o.Size()), o.Size(), o.checksum)
 }
 
 // Close frees the output's memory and disk. It may follow Finish.

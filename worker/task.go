@@ -83,15 +83,23 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 // Upload stores an output that is already at hand. It returns a file with its path, size and checksum,
 // for the caller to complete.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
-	if t.store == nil {
-		return nil, errNoStore
-	}
-	path := t.Path(name)
 	checksum, err := checksumAndRewind(body, size)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read output %s: %w", name, err)
 	}
-	if err := t.store.Put(ctx, path, upload{body, t}, size); err != nil {
+	return t.put(ctx, name, body, size, checksum)
+}
+
+func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size int64, checksum uint32) (*tampv1.File, error) {
+	if t.store == nil {
+		return nil, errNoStore
+	}
+	path := t.Path(name)
+	err := t.store.Put(ctx, path, t.reportingProgress(body), size)
+	if _, own := errors.AsType[*ScratchError](err); own {
+		return nil, err
+	}
+	if err != nil {
 		return nil, t.storeDown(ctx, err)
 	}
 	return &tampv1.File{Path: path, Bytes: uint64(size), Checksum: &checksum}, nil
@@ -158,6 +166,24 @@ func (r rangeReader) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	defer body.Close()
 	return io.ReadFull(body, p)
+}
+
+// reportingProgress keeps a body's ReadAt, with which a store can send it without copying it.
+func (t *Task) reportingProgress(body io.ReadSeeker) io.ReadSeeker {
+	if at, ok := body.(io.ReaderAt); ok {
+		return uploadAt{upload{body, t}, at}
+	}
+	return upload{body, t}
+}
+
+type uploadAt struct {
+	upload
+	source io.ReaderAt
+}
+
+func (u uploadAt) ReadAt(p []byte, offset int64) (int, error) {
+	u.task.Progress()
+	return u.source.ReadAt(p, offset)
 }
 
 type upload struct {
