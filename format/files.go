@@ -48,40 +48,23 @@ func CheckFile(declared, found *tampv1.File) error {
 	return nil
 }
 
-const (
-	// One connection to a remote store carries far less than a worker can merge, so another is used for each such
-	// part of a job, up to maxConnections.
-	bytesPerConnection = 16 << 20
-	maxConnections     = 8
-	// About what a store's client holds for each transfer.
-	transferBytes = 8 << 20
-)
-
 // mergeFiles copies each input from start to end, which a format that reads column by column could not do for itself.
 func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMerger) (worker.Result, error) {
 	var all []*Input
-	var total uint64
 	runs := make([][]Input, len(task.Job.GetInputs()))
 	for i, run := range task.Job.GetInputs() {
 		runs[i] = make([]Input, len(run.Files))
 		for j, file := range run.Files {
 			runs[i][j].File = file
-			all, total = append(all, &runs[i][j]), total+file.Bytes
+			all = append(all, &runs[i][j])
 		}
 	}
-	connections := max(r.store.width(), int(min(total/bytesPerConnection, maxConnections)))
-	scratches := make([]*worker.Scratch, min(connections, len(all), int(max(task.MemoryLimit()/2/transferBytes, 1))))
+	scratches := make([]*worker.Scratch, min(r.store.widthFor(task.Job), len(all)))
 	for i := range scratches {
 		scratches[i] = task.NewScratch()
 		defer scratches[i].Close()
 	}
-	release, err := task.ReserveMemory(ctx, int64(min(total, uint64(len(scratches))*transferBytes)))
-	if err != nil {
-		return worker.Result{}, err
-	}
-	err = r.copyInputs(ctx, task, all, scratches)
-	release()
-	if err != nil {
+	if err := r.copyInputs(ctx, task, all, scratches); err != nil {
 		return worker.Result{}, err
 	}
 	return codec.MergeFiles(ctx, task, runs)
@@ -109,6 +92,10 @@ func (r *merger) copyInput(ctx context.Context, task *worker.Task, file *tampv1.
 		return nil, err
 	}
 	defer body.Close()
-	r.store.saw(time.Since(began))
-	return to.Append(body, int64(file.Bytes))
+	// A store may send its request only at the first read, so the whole copy is timed.
+	data, err := to.Append(body, int64(file.Bytes))
+	if err == nil {
+		r.store.saw(time.Since(began))
+	}
+	return data, err
 }

@@ -54,13 +54,6 @@ type Codec interface {
 	Extension() string
 }
 
-// A Learner is a Codec whose outputs take their shape, such as their columns, from the inputs.
-// A merge shows it every input, oldest first, before it makes a writer.
-type Learner interface {
-	Codec
-	Learn(file io.ReaderAt, size int64) error
-}
-
 // A Seeker is a Codec that can read the rows of a range of keys without reading the whole file.
 type Seeker interface {
 	Codec
@@ -108,8 +101,4 @@ type Writer interface {
 	Size() uint64
 	// Close writes the rest of the file. It is called after a failure too.
 	Close() error
-}
-
-func appendOnly(table *tampv1.TableSpec) bool {
-	return table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
 }

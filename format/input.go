@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/internal/prefix"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -45,15 +46,15 @@ type cursor struct {
 
 // source is what the cursors of one merge share.
 type source struct {
-	ctx        context.Context
-	task       *worker.Task
-	codec      Codec
-	appendOnly bool
-	distance   *distance
+	ctx      context.Context
+	task     *worker.Task
+	codec    Codec
+	rule     merging.Rule
+	distance *distance
 	// keys is the range that a scan wants. Rows outside it may be left out.
 	keys KeyRange
-	// windowLimit bounds the requests for each run.
-	windowLimit int64
+	// windowBytes is the most that is taken from a request at a time.
+	windowBytes int64
 }
 
 // fetch gets the run's next file from the store, or sets done.
@@ -117,9 +118,9 @@ func (c *cursor) read() (more bool, err error) {
 	switch {
 	case c.started && order < 0:
 		return false, fmt.Errorf("row %d is out of key order", c.rows)
-	case c.started && order == 0 && !c.appendOnly && (!c.row.Older || c.rows == 1):
+	case c.started && !c.rule.AllowsInRun(order) && (!c.row.Older || c.rows == 1):
 		return false, fmt.Errorf("row %d repeats a key, in a newest-wins table", c.rows)
-	case c.row.Deleted && c.appendOnly:
+	case c.row.Deleted && c.rule.AppendOnly:
 		return false, fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows)
 	case c.rows == 1 && bytes.Compare(c.row.Key, file.MinKey) < 0:
 		return false, errors.New("its first key is below its declared range")
@@ -169,23 +170,4 @@ func (c *cursor) close() {
 	if reader != nil {
 		_ = reader.Close()
 	}
-}
-
-// teach shows a learner one file of the run.
-func (c *cursor) teach(learner Learner, file *tampv1.File) (err error) {
-	in := c.in
-	if in == nil || in.file != file {
-		if in, err = c.openObject(file, true); err != nil {
-			return err
-		}
-		defer in.close()
-	}
-	func() {
-		defer survive(&err)
-		err = learner.Learn(in, in.size)
-	}()
-	if err != nil {
-		return in.blame(err)
-	}
-	return nil
 }

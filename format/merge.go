@@ -3,7 +3,7 @@ package format
 import (
 	"context"
 
-	"github.com/quarrystone/tamp/format/internal/readback"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -17,7 +17,7 @@ func Merger(f Format) worker.Merger { return &merger{format: f} }
 type merger struct {
 	format Format
 	store  distance
-	sample readback.Sample
+	sample merging.Sample
 }
 
 func (*merger) HonoursCuts() {}
@@ -34,10 +34,9 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	rule := uint64(task.Table.GetMergeRule())
 	out.readsBack = r.sample.IsDue(rule)
 	m := &merge{
-		source: source{ctx: ctx, task: task, codec: out.codec, appendOnly: out.appendOnly, distance: &r.store},
-		width:  r.store.width(), dropTombstones: task.Job.GetMayDropTombstones(),
+		source: source{ctx: ctx, task: task, codec: out.codec, rule: out.ledger.Rule, distance: &r.store},
+		width:  r.store.widthFor(task.Job), ledger: out.ledger,
 	}
-	m.learner, _ = out.codec.(Learner)
 	if err := m.run(task.Job.GetInputs(), out.addHashed); err != nil {
 		return worker.Result{}, err
 	}
@@ -45,18 +44,16 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	if out.readsBack && len(files) > 0 {
 		r.sample.Passed(rule)
 	}
-	return worker.Result{Files: files, Drops: &m.drops}, err
+	return worker.Result{Files: files, Drops: out.ledger.Drops()}, err
 }
 
 // merge is one pass over runs of one cell.
 type merge struct {
 	source
 	// width is how many runs are opened at once.
-	width          int
-	dropTombstones bool
-	// learner is nil if the codec is none, or if nothing will be written.
-	learner Learner
-	drops   tampv1.Drops
+	width int
+	// ledger is told of the rows that are dropped.
+	ledger *merging.Ledger
 }
 
 // run passes to emit, in key order, each row that the table's merge rule keeps. runs are oldest first.
@@ -64,8 +61,8 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	if len(runs) == 0 {
 		return nil
 	}
-	m.windowLimit = windowLimit(len(runs), m.task.MemoryLimit())
-	release, err := m.task.ReserveMemory(m.ctx, readingBytes(runs, m.windowLimit))
+	m.windowBytes = windowFor(len(runs))
+	release, err := m.task.ReserveMemory(m.ctx, readingBytes(runs))
 	if err != nil {
 		return err
 	}
@@ -74,7 +71,7 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	// append-only table the oldest, which keeps rows in the order of their arrival.
 	cursors := make([]cursor, len(runs))
 	cursorOf := func(run int) *cursor {
-		if m.appendOnly {
+		if m.rule.AppendOnly {
 			return &cursors[run]
 		}
 		return &cursors[len(runs)-1-run]
@@ -90,13 +87,6 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	if err := start(m.ctx, cursors, m.width); err != nil {
 		return err
 	}
-	for i := 0; i < len(runs) && m.learner != nil; i++ {
-		for _, file := range runs[i].Files {
-			if err := cursorOf(i).teach(m.learner, file); err != nil {
-				return err
-			}
-		}
-	}
 	return m.drain(cursors, emit)
 }
 
@@ -110,17 +100,10 @@ func (m *merge) drain(cursors []cursor, emit func(row *Row, hash uint64) error) 
 			}
 		}
 		c := tree.winner()
-		switch {
-		case !m.appendOnly && tree.repeats():
-			m.drops.Overwritten++
-			m.drops.Digest += c.hash
-		case c.row.Deleted && m.dropTombstones:
-			m.drops.Tombstones++
-			m.drops.Digest += c.hash
-		default:
-			if err := emit(&c.row, c.hash); err != nil {
-				return err
-			}
+		if fate := m.rule.Fate(tree.repeats(), c.row.Deleted); fate != merging.Kept {
+			m.ledger.Drop(fate, merging.Sum{Rows: 1, Digest: c.hash})
+		} else if err := emit(&c.row, c.hash); err != nil {
+			return err
 		}
 		if err := c.next(); err != nil {
 			return err

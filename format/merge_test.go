@@ -279,15 +279,33 @@ func TestNoFlippedByteChangesAMergesRows(t *testing.T) {
 // failingStore fails one request, and counts them all.
 type failingStore struct {
 	worker.Store
-	failAt   int64
-	requests atomic.Int64
+	failAt int64
+	// If readsCount is set, so does each read of an answer, since one request may serve a whole file.
+	readsCount bool
+	requests   atomic.Int64
 }
 
 func (s *failingStore) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	if s.requests.Add(1) == s.failAt {
 		return nil, io.ErrUnexpectedEOF
 	}
-	return s.Store.Get(ctx, path, offset, length)
+	body, err := s.Store.Get(ctx, path, offset, length)
+	if err == nil && s.readsCount {
+		body = failingBody{body, s}
+	}
+	return body, err
+}
+
+type failingBody struct {
+	io.ReadCloser
+	store *failingStore
+}
+
+func (b failingBody) Read(p []byte) (int, error) {
+	if b.store.requests.Add(1) == b.store.failAt {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return b.ReadCloser.Read(p)
 }
 
 func (s *failingStore) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
@@ -302,7 +320,7 @@ func TestAnOutageAtAnyRequestBlamesNoInput(t *testing.T) {
 	tb.ingest(t, numbered(0, 2, 3000, 1000))
 	tb.ingest(t, numbered(1, 2, 30, 1000))
 	for failAt := int64(1); ; failAt++ {
-		store := &failingStore{Store: tb.memory, failAt: failAt}
+		store := &failingStore{Store: tb.memory, failAt: failAt, readsCount: true}
 		tb.store = store
 		_, err := tb.merge(t.Context(), 0, 2)
 		if store.requests.Load() < failAt {
@@ -322,6 +340,16 @@ func TestASmallJobTakesOneRequestForEachFile(t *testing.T) {
 	store := &failingStore{Store: tb.memory}
 	tb.store = store
 	if _, err := tb.merge(t.Context(), 0, 10); err != nil || store.requests.Load() != 11 {
+		t.Fatal(store.requests.Load(), err)
+	}
+}
+
+func TestALargeInputTakesTwoRequests(t *testing.T) {
+	tb := newTable(newestWins, 0)
+	tb.ingest(t, numbered(0, 2, 6000, 1000))
+	store := &failingStore{Store: tb.memory}
+	tb.store = store
+	if _, err := tb.merge(t.Context(), 0, 1); err != nil || store.requests.Load() != 3 {
 		t.Fatal(store.requests.Load(), err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	maxOpening = 16
 	// One more is opened at once for each such part of the time that the store takes.
 	waitPerOpening = 2 * time.Millisecond
+	// One connection to a remote store carries far less than a worker can merge, so another is used for each such part of a job.
+	bytesPerOpening = 4 << 20
 )
 
 // A distance is the shortest time that a store has taken to give an input. Requests sent together hide
@@ -29,9 +33,15 @@ func (d *distance) saw(took time.Duration) {
 	}
 }
 
-// width is how many runs to open at once.
-func (d *distance) width() int {
-	return int(min(1+d.shortest.Load()/int64(waitPerOpening), maxOpening))
+// widthFor returns how many of a job's files to open at once.
+func (d *distance) widthFor(job *tampv1.Job) int {
+	var total uint64
+	for _, run := range job.GetInputs() {
+		for _, file := range run.Files {
+			total += file.Bytes
+		}
+	}
+	return int(min(1+max(uint64(d.shortest.Load()/int64(waitPerOpening)), total/bytesPerOpening), maxOpening))
 }
 
 // start moves each cursor to its first row, width at a time. All are fetched before any is read: between

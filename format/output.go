@@ -2,17 +2,13 @@ package format
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
-	"strconv"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -20,37 +16,20 @@ import (
 // RunWriter uploads sorted rows as runs, and starts a new file at the table's target size and at each
 // of a job's cut keys. Equal keys stay in one file. After an error it takes no more rows.
 type RunWriter struct {
-	ctx         context.Context
-	task        *worker.Task
-	codec       Codec
-	appendOnly  bool
-	targetBytes uint64
-	// cuts are the job's cut keys that are above every key so far.
-	cuts Cuts
+	task     *worker.Task
+	codec    Codec
+	ledger   *merging.Ledger
+	uploader *merging.Uploader
 	// readsBack is set if each file is read again before it is uploaded.
 	readsBack bool
-	// named counts the files of all runs, so that no name is used twice.
-	named int
-	err   error
-	// uploads is set if files are uploaded in the background.
-	uploads *errgroup.Group
+	// waitsLater is set if EndRun leaves the run's uploads running.
+	waitsLater bool
+	err        error
 
-	// files are the run's so far. The last is being written if out is set, and its MaxKey is then the last key added.
+	// files are those of the run that have ended. out is the one being written, or nil.
 	files  []*tampv1.File
 	out    *worker.Output
 	writer Writer
-}
-
-// Cuts are rising keys, each of which must begin a new file.
-type Cuts [][]byte
-
-// Pass forgets the cuts up to and including key, and reports whether there were any.
-func (c *Cuts) Pass(key []byte) bool {
-	before := len(*c)
-	for len(*c) > 0 && bytes.Compare((*c)[0], key) <= 0 {
-		*c = (*c)[1:]
-	}
-	return len(*c) < before
 }
 
 // NewRunWriter returns a writer of files under a task's lease. For an ingest, make the task with
@@ -61,8 +40,7 @@ func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter,
 		return nil, err
 	}
 	return &RunWriter{
-		ctx: ctx, task: task, codec: codec, appendOnly: appendOnly(task.Table),
-		targetBytes: cmp.Or(task.Table.GetPolicy().GetTargetFileBytes(), math.MaxUint64), cuts: task.Job.GetCutKeys(),
+		task: task, codec: codec, ledger: merging.NewLedger(task.Table, task.Job, merging.ByRow), uploader: merging.NewUploader(ctx, codec.Extension()),
 	}, nil
 }
 
@@ -80,97 +58,66 @@ func (w *RunWriter) addHashed(row *Row, hash uint64) error {
 }
 
 func (w *RunWriter) add(row *Row, hash uint64) error {
-	if row.Deleted && w.appendOnly {
+	if row.Deleted && w.ledger.AppendOnly {
 		return fmt.Errorf("cannot delete key %.80q: the table is append only", row.Key)
 	}
 	if len(row.Key) > MaxKeyBytes {
 		return fmt.Errorf("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), MaxKeyBytes)
 	}
-	cut := w.cuts.Pass(row.Key)
 	if w.out != nil {
-		last := w.files[len(w.files)-1].MaxKey
-		order := bytes.Compare(row.Key, last)
-		if order < 0 || order == 0 && !w.appendOnly {
+		if last := w.ledger.LastKey(); !w.ledger.AllowsInRun(bytes.Compare(row.Key, last)) {
 			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", row.Key, last)
 		}
-		if cut || order > 0 && w.writer.Size() >= w.targetBytes {
-			if err := w.endFile(); err != nil {
+		if w.ledger.EndsBefore(row.Key, w.writer.Size()) {
+			if err := w.endFile(w.uploader.Start); err != nil {
 				return err
 			}
 		}
 	}
 	if w.out == nil {
-		if err := w.startFile(row.Key); err != nil {
+		if err := w.startFile(); err != nil {
 			return err
 		}
 	}
-	if err := w.writer.Add(row); err != nil {
-		return err
-	}
-	file := w.files[len(w.files)-1]
-	file.Rows++
-	file.MaxKey = append(file.MaxKey[:0], row.Key...)
-	*file.Digest += hash
+	sum := merging.Sum{Rows: 1, Digest: hash}
 	if row.Deleted {
-		*file.Tombstones++
+		sum.Tombstones = 1
 	}
-	return nil
+	w.ledger.Keep(row.Key, row.Key, sum)
+	return w.writer.Add(row)
 }
 
-func (w *RunWriter) startFile(key []byte) (err error) {
-	out := w.task.Create(strconv.Itoa(w.named) + w.codec.Extension())
-	w.named++
+func (w *RunWriter) startFile() (err error) {
+	out := w.task.Create(w.uploader.NextName())
 	if w.writer, err = w.codec.NewWriter(out); err != nil {
 		out.Close()
 		return err
 	}
 	w.out = out
-	w.files = append(w.files, &tampv1.File{MinKey: bytes.Clone(key), Digest: new(uint64), Tombstones: new(uint64)})
 	return nil
 }
 
-func (w *RunWriter) endFile() error {
-	out, file := w.out, w.files[len(w.files)-1]
-	w.out = nil
-	if err := w.seal(out, file); err != nil {
+// endFile writes the end of the open file, checks it if that is asked for, and hands it to store.
+func (w *RunWriter) endFile(store func(*tampv1.File, merging.Upload) error) error {
+	out, file := w.out, w.ledger.EndFile()
+	w.out, w.files = nil, append(w.files, file)
+	err := w.writer.Close()
+	if err == nil && w.readsBack {
+		err = merging.BlameWriter(w.readBack(out, file))
+	}
+	if err != nil {
 		out.Close()
 		return err
 	}
-	if w.uploads == nil {
-		return w.upload(out, file)
-	}
-	w.uploads.Go(func() error { return w.upload(out, file) })
-	return context.Cause(w.ctx)
+	return store(file, out.Finish)
 }
 
-// seal writes the end of a file, and checks it if that is asked for.
-func (w *RunWriter) seal(out *worker.Output, file *tampv1.File) error {
-	if err := w.writer.Close(); err != nil || !w.readsBack {
-		return err
-	}
-	err := w.readBack(out, file)
-	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil {
-		return err
-	}
-	return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
-}
-
-func (w *RunWriter) upload(out *worker.Output, file *tampv1.File) error {
-	stored, err := out.Finish(w.ctx)
-	if err != nil {
-		return err
-	}
-	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
-	return nil
-}
-
-// UploadInBackground lets up to limit files upload while the next are written, which pays if there are many runs.
+// UploadInBackground lets up to limit files upload while the next are written, across runs, which pays if there are many runs.
 // Call it before the first Add. The files that EndRun returns are then complete, and in the store, only once wait
 // has returned nil. Add nothing after wait.
 func (w *RunWriter) UploadInBackground(limit int) (wait func() error) {
-	w.uploads, w.ctx = errgroup.WithContext(w.ctx)
-	w.uploads.SetLimit(limit)
-	return w.uploads.Wait
+	w.uploader.Limit, w.waitsLater = limit, true
+	return w.uploader.Wait
 }
 
 // readBack requires a finished file to hold the rows that were added to it.
@@ -199,7 +146,11 @@ func (w *RunWriter) readBack(out *worker.Output, file *tampv1.File) (err error) 
 // EndRun returns the run's files once all are in the store. A later Add starts another run.
 func (w *RunWriter) EndRun() ([]*tampv1.File, error) {
 	if w.err == nil && w.out != nil {
-		w.err = w.endFile()
+		store := w.uploader.Finish
+		if w.waitsLater {
+			store = w.uploader.Start
+		}
+		w.err = w.endFile(store)
 	}
 	if w.err != nil {
 		return nil, w.err
@@ -217,7 +168,7 @@ func (w *RunWriter) WriteRun(rows []Row) ([]*tampv1.File, error) {
 		rows = slices.SortedStableFunc(slices.Values(rows), byKey)
 	}
 	for i := range rows {
-		if !w.appendOnly && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key) {
+		if !w.ledger.AppendOnly && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key) {
 			continue
 		}
 		if err := w.Add(&rows[i]); err != nil {
@@ -229,7 +180,7 @@ func (w *RunWriter) WriteRun(rows []Row) ([]*tampv1.File, error) {
 
 var errClosed = errors.New("the run writer is closed")
 
-// Close abandons the file that is being written, if any. Files already uploaded are left for the
+// Close abandons the files that are being written or uploaded, if any. Files already uploaded are left for the
 // commit, or for the collector.
 func (w *RunWriter) Close() {
 	if w.out != nil {
@@ -237,6 +188,7 @@ func (w *RunWriter) Close() {
 		w.out.Close()
 		w.out = nil
 	}
+	w.uploader.Close()
 	w.err = errClosed
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -30,7 +31,7 @@ func ScanRange(ctx context.Context, store worker.Store, f Format, table *tampv1.
 		return err
 	}
 	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	from := source{ctx: ctx, task: task, codec: codec, appendOnly: appendOnly(table), distance: &distance{}, keys: keys}
+	from := source{ctx: ctx, task: task, codec: codec, rule: merging.RuleOf(table, nil), distance: &distance{}, keys: keys}
 	for len(runs) > 0 {
 		cell, n := runs[0], 1
 		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {
@@ -69,7 +70,8 @@ func (s source) scanCell(runs []*tampv1.Run, emit func(*Row) error) error {
 }
 
 func (s source) scanRuns(runs []*tampv1.Run, dropTombstones bool, emit func(*Row) error) error {
-	m := merge{source: s, width: maxOpening, dropTombstones: dropTombstones}
+	s.rule.DropsTombstones = dropTombstones
+	m := merge{source: s, width: maxOpening, ledger: &merging.Ledger{}}
 	return m.run(runs, func(row *Row, _ uint64) error {
 		if !s.keys.Overlaps(row.Key, row.Key) {
 			return nil

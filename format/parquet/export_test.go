@@ -1,9 +1,9 @@
 package parquet
 
-import "github.com/quarrystone/tamp/format/internal/readback"
+import "github.com/quarrystone/tamp/format/internal/merging"
 
 // ForgetAudits makes the next job of each schema the first.
-func ForgetAudits() { audits = readback.Sample{} }
+func ForgetAudits() { audits = merging.Sample{} }
 
 // Misalign plants a bug: in each batch of several runs, two rows trade their values of one column.
 func Misalign(path string) (restore func()) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -146,8 +147,10 @@ func (j *job) rewrite(in *input, before need) (after need, _ error) {
 		return need{}, in.blame(err)
 	}
 	var copied *io.SectionReader
-	out := p.writeTo(j.task, math.MaxInt64, func(data *io.SectionReader, _ *tampv1.File) (err error) {
-		copied, err = j.scratch.Append(data, data.Size())
+	// With no table, the ledger never ends a file.
+	out := p.writeTo(j.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) (err error) {
+		defer written.free()
+		copied, err = j.scratch.Append(written.data, written.data.Size())
 		return err
 	})
 	defer out.close()
@@ -155,7 +158,7 @@ func (j *job) rewrite(in *input, before need) (after need, _ error) {
 	if err := p.run(); err != nil {
 		return need{}, err
 	}
-	if err := out.endFile(); err != nil {
+	if err := out.endFile(true); err != nil {
 		return need{}, err
 	}
 	smaller, err := openInput(copied, copied.Size(), in.schema)

@@ -1,25 +1,21 @@
 package parquet
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/format"
-	"github.com/quarrystone/tamp/format/internal/readback"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
 // audits chooses the jobs that are read back, by their schemas.
-var audits readback.Sample
+var audits merging.Sample
 
 // job is one attempt at a merge.
 type job struct {
@@ -34,13 +30,16 @@ type job struct {
 	// keepRowDigests is set if the catalog can account for the rows only by the older kind of digest.
 	keepRowDigests bool
 	// scratch holds inputs that were rewritten.
-	scratch *worker.Scratch
-	outputs []*tampv1.File
+	scratch  *worker.Scratch
+	ledger   *merging.Ledger
+	uploader *merging.Uploader
+	outputs  []*tampv1.File
 }
 
 // MergeFiles implements [format.FileMerger].
 func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]format.Input) (worker.Result, error) {
 	j := &job{codec: c, ctx: ctx, task: task, scratch: task.NewScratch()}
+	j.ledger, j.uploader = merging.NewLedger(task.Table, task.Job, merging.ByColumn), merging.NewUploader(ctx, c.Extension())
 	defer j.scratch.Close()
 	if err := j.open(runs); err != nil || len(j.inputs) == 0 {
 		return worker.Result{}, err
@@ -66,13 +65,13 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 	if j.audited {
 		audits.Passed(kind)
 	}
-	return worker.Result{Files: j.outputs, Drops: j.drops(p)}, nil
+	return worker.Result{Files: j.outputs, Drops: j.drops()}, nil
 }
 
-func (j *job) drops(p *pass) *tampv1.Drops {
-	drops := &tampv1.Drops{Overwritten: p.dropped, ColumnDigest: p.droppedDigest}
+func (j *job) drops() *tampv1.Drops {
+	drops := j.ledger.Drops()
 	// A pass takes only column digests, and those have accounted for every row.
-	if j.keepRowDigests && p.dropped > 0 {
+	if j.keepRowDigests && drops.Overwritten > 0 {
 		for _, in := range j.inputs {
 			drops.Digest += in.declared.GetDigest()
 		}
@@ -142,10 +141,11 @@ func (j *job) outputSchema() (*schema, error) {
 func (j *job) merge(p *pass) error {
 	j.keepRowDigests = !slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.Digest == nil }) &&
 		slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.ColumnDigest == nil })
-	target := cmp.Or(j.task.Table.GetPolicy().GetTargetFileBytes(), math.MaxUint64)
-	out := p.writeTo(j.task, int64(min(target, math.MaxInt64)), j.upload)
+	out := p.writeTo(j.task, j.ledger, j.upload)
 	defer out.close()
-	p.progress, p.cuts = j.task.Progress, j.task.Job.GetCutKeys()
+	// An upload reads the output's pages, so it ends first.
+	defer j.uploader.Close()
+	p.progress = j.task.Progress
 	if err := p.run(); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (j *job) merge(p *pass) error {
 			return err
 		}
 	}
-	return out.endFile()
+	return out.endFile(true)
 }
 
 // checkInput compares what the merge moved from a file with what the catalog says of it.
@@ -175,17 +175,22 @@ func (j *job) checkInput(in *input) error {
 	return in.blame(mismatch)
 }
 
-func (j *job) upload(data *io.SectionReader, file *tampv1.File) error {
-	if err := j.readBack(data, file); err != nil {
+func (j *job) upload(written writtenFile) error {
+	if err := j.readBack(written.data, written.file); err != nil {
+		// The file before may still be uploading from pages that it shares with this one.
+		j.uploader.Close()
+		written.free()
 		return err
 	}
-	stored, err := j.task.Upload(j.ctx, strconv.Itoa(len(j.outputs))+j.Extension(), data, data.Size())
-	if err != nil {
-		return err
+	j.outputs = append(j.outputs, written.file)
+	name, store := j.uploader.NextName(), j.uploader.Start
+	if written.isLast {
+		store = j.uploader.Finish
 	}
-	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
-	j.outputs = append(j.outputs, file)
-	return nil
+	return store(written.file, func(ctx context.Context) (*tampv1.File, error) {
+		defer written.free()
+		return j.task.Upload(ctx, name, written.data, written.data.Size())
+	})
 }
 
 // readBack checks an output if the job is audited, and gives it the older kind of digest if that is needed.
@@ -204,10 +209,10 @@ func (j *job) readBack(data *io.SectionReader, file *tampv1.File) error {
 		file.Digest = new(uint64)
 		*file.Digest, err = j.rowDigest(written)
 	}
-	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil || j.ctx.Err() != nil {
+	if j.ctx.Err() != nil {
 		return err
 	}
-	return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
+	return merging.BlameWriter(err)
 }
 
 // summarize reads all of a file, checks its order, and returns its rows, keys and column digest.

@@ -120,7 +120,8 @@ func (p *pass) sumDigests(group *rowGroup) {
 		}
 		for _, sum := range sums[b.kept:] {
 			group.digest -= mix(sum)
-			p.dropped, p.droppedDigest = p.dropped+1, p.droppedDigest+mix(sum)
+			group.overwritten.Rows++
+			group.overwritten.Digest += mix(sum)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,9 +23,9 @@ type keyBuffer struct {
 	unread  int64
 	later   []*input
 	columns []keyColumn
-	// version is nil unless the table has a version column. unique is set if a run may not repeat a key.
+	// version is nil unless the table has a version column.
 	version *keyColumn
-	unique  bool
+	rule    merging.Rule
 	// The rows from next up to end are not yet in a batch. The next batch is to have count of them.
 	next, end, count int
 	// tied is for checkOrder.
@@ -40,8 +41,8 @@ type keyColumn struct {
 	texts [][]byte
 }
 
-func newKeyBuffer(run []*input, keys []*node, version *node, unique bool) *keyBuffer {
-	b := &keyBuffer{later: run, columns: make([]keyColumn, len(keys)), unique: unique}
+func newKeyBuffer(run []*input, keys []*node, version *node, rule merging.Rule) *keyBuffer {
+	b := &keyBuffer{later: run, columns: make([]keyColumn, len(keys)), rule: rule}
 	if version != nil {
 		b.version = &keyColumn{cursor: cursor{leaf: version, reader: new(column.Reader)}}
 	}
@@ -170,13 +171,12 @@ func (b *keyBuffer) checkLengths(from int) error {
 // checkOrder compares each row from that one on with the row before, a column at a time. previous is the file of the
 // last row that was read, if there is one.
 func (b *keyBuffer) checkOrder(from int, previous *input) error {
-	least := column.One(b.unique)
 	if previous != nil {
 		order := bytes.Compare(b.appendKey(nil, from), previous.found.MaxKey)
-		if order < least && previous != b.in {
+		if !b.rule.AllowsInRun(order) && previous != b.in {
 			return errors.New("its first key does not follow the last of the file before it")
 		}
-		if order < least {
+		if !b.rule.AllowsInRun(order) {
 			return b.outOfOrder(from, order)
 		}
 	}
@@ -185,11 +185,11 @@ func (b *keyBuffer) checkOrder(from int, previous *input) error {
 	for i := range b.columns {
 		sorted = sorted && b.columns[i].risesWhereTied(from, tied)
 	}
-	if sorted && (!b.unique || !slices.Contains(tied, true)) {
+	if sorted && (b.rule.AppendOnly || !slices.Contains(tied, true)) {
 		return nil
 	}
 	for row := from + 1; ; row++ {
-		if order := b.compare(row, b, row-1); order < least {
+		if order := b.compare(row, b, row-1); !b.rule.AllowsInRun(order) {
 			return b.outOfOrder(row, order)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	footer "github.com/parquet-go/parquet-go/format"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -30,10 +31,11 @@ type output struct {
 	task   *worker.Task
 	schema *schema
 	keys   []*node
-	// finished is given each file, whose bytes last only for the call, and what is known of it.
-	finished func(data *io.SectionReader, file *tampv1.File) error
+	ledger *merging.Ledger
+	// finished is given each file, in order.
+	finished func(writtenFile) error
 
-	targetBytes, groupBytes int64
+	groupBytes int64
 	// written and estimated are totals of the groups so far, and correct the estimates of later ones.
 	written, estimated float64
 
@@ -50,9 +52,18 @@ type storedGroup struct {
 	pages *worker.Scratch
 }
 
-// writeTo makes a pass write files of about targetBytes. The caller closes the output.
-func (p *pass) writeTo(task *worker.Task, targetBytes int64, finished func(*io.SectionReader, *tampv1.File) error) *output {
-	p.out = &output{task: task, schema: p.schema, finished: finished, targetBytes: targetBytes, groupBytes: maxGroupBytes, pages: task.NewScratch()}
+// A writtenFile's data lasts until free is called. It may share pages with the next file, which must be freed after it.
+type writtenFile struct {
+	file   *tampv1.File
+	data   *io.SectionReader
+	free   func()
+	isLast bool
+}
+
+// writeTo makes a pass write files that end where the ledger says. The caller closes the output.
+func (p *pass) writeTo(task *worker.Task, ledger *merging.Ledger, finished func(writtenFile) error) *output {
+	p.out = &output{task: task, schema: p.schema, ledger: ledger, finished: finished, groupBytes: maxGroupBytes, pages: task.NewScratch()}
+	p.cuts = ledger.Cuts()
 	for _, c := range p.keys {
 		p.out.keys = append(p.out.keys, c.leaf)
 	}
@@ -60,7 +71,7 @@ func (p *pass) writeTo(task *worker.Task, targetBytes int64, finished func(*io.S
 	for _, in := range slices.Concat(p.runs...) {
 		total += in.size
 	}
-	if total > targetBytes {
+	if targetBytes := int64(ledger.TargetBytes); total > targetBytes {
 		p.out.groupBytes = min(targetBytes/groupsPerFile, maxGroupBytes)
 	}
 	return p.out
@@ -87,11 +98,14 @@ func (g *rowGroup) size() (size int64) {
 func (o *output) addWindow(groups []*rowGroup) error {
 	for _, group := range groups {
 		size := group.size()
-		if group.afterCut || !group.splitsKey && o.fileBytes+size/2 > o.targetBytes {
-			if err := o.endFile(); err != nil {
+		// The file ends on whichever side of the group is nearer its target.
+		if o.ledger.EndsBefore(group.minKey, uint64(o.fileBytes+size/2)) {
+			if err := o.endFile(false); err != nil {
 				return err
 			}
 		}
+		o.ledger.Keep(group.minKey, group.maxKey, merging.Sum{Rows: uint64(group.rows), Digest: group.digest})
+		o.ledger.Drop(merging.Overwritten, group.overwritten)
 		group.batches = nil
 		o.groups, o.fileBytes = append(o.groups, storedGroup{group, o.pages}), o.fileBytes+size
 		o.written, o.estimated = o.written+float64(size), o.estimated+group.estimate
@@ -101,32 +115,27 @@ func (o *output) addWindow(groups []*rowGroup) error {
 }
 
 // endFile does nothing if no file is open.
-func (o *output) endFile() error {
+func (o *output) endFile(isLast bool) error {
 	if len(o.groups) == 0 {
 		return nil
 	}
-	file := &tampv1.File{MinKey: o.groups[0].minKey, MaxKey: o.groups[len(o.groups)-1].maxKey, ColumnDigest: new(uint64), Tombstones: new(uint64)}
-	for _, group := range o.groups {
-		file.Rows += uint64(group.rows)
-		*file.ColumnDigest += group.digest
-	}
+	file := o.ledger.EndFile()
 	data, err := o.assemble(int64(file.Rows))
 	if err != nil {
 		return err
 	}
-	err = o.finished(io.NewSectionReader(data, 0, data.size), file)
-	for _, scratch := range o.earlier {
-		scratch.Close()
-	}
+	earlier := o.earlier
 	o.earlier, o.groups, o.fileBytes = nil, nil, 0
-	return err
+	return o.finished(writtenFile{file, io.NewSectionReader(data, 0, data.size), func() { closeAll(earlier) }, isLast})
 }
 
-func (o *output) close() {
-	for _, scratch := range append(o.earlier, o.pages) {
+func closeAll(scratches []*worker.Scratch) {
+	for _, scratch := range scratches {
 		scratch.Close()
 	}
 }
+
+func (o *output) close() { closeAll(append(o.earlier, o.pages)) }
 
 // assemble lays out the open file: its chunks, their filters, their indexes and the footer.
 func (o *output) assemble(rows int64) (*pieces, error) {

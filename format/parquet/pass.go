@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
@@ -33,15 +33,14 @@ var sizes = struct {
 type pass struct {
 	ctx context.Context
 	// progress may be nil.
-	progress   func()
-	schema     *schema
-	runs       [][]*input
-	newestWins bool
-	// dropped counts the rows that were overwritten, and droppedDigest sums their hashes.
-	dropped, droppedDigest uint64
+	progress func()
+	schema   *schema
+	runs     [][]*input
+	rule     merging.Rule
 	// out may be nil.
-	out  *output
-	cuts format.Cuts
+	out *output
+	// cuts are those above the keys so far. No row group spans one.
+	cuts merging.Cuts
 	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
 	keepReaders bool
 	// maxItems bounds a batch of one column, unless it is 0.
@@ -97,10 +96,12 @@ type rowGroup struct {
 	// estimate is what its rows took in the inputs.
 	estimate       float64
 	minKey, maxKey []byte
-	// A file must begin with it if afterCut, and may not if splitsKey, since the row before has its first key.
-	afterCut, splitsKey bool
-	digest              uint64
-	chunks              []*column.Chunk
+	// splitsKey is set if the row before has its first key, so that no file can begin with it.
+	splitsKey bool
+	// digest is of the rows that are written.
+	digest      uint64
+	overwritten merging.Sum
+	chunks      []*column.Chunk
 }
 
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
@@ -113,7 +114,7 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{ctx: ctx, schema: s, runs: runs, newestWins: c.options.NewestWins, readers: make([]column.Reader, len(runs))}
+	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.options.NewestWins}, readers: make([]column.Reader, len(runs))}
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), plan: column.Plan{Leaf: &leaf.stored, Categories: leaf.categories}, writer: &p.writer}
 		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
@@ -125,7 +126,7 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 		}
 	}
 	for _, run := range runs {
-		p.buffers = append(p.buffers, newKeyBuffer(run, keys, versions, p.newestWins))
+		p.buffers = append(p.buffers, newKeyBuffer(run, keys, versions, p.rule))
 	}
 	p.sorter.buffers = p.buffers
 	return p, nil
@@ -202,7 +203,7 @@ func (p *pass) orderGroup() (*rowGroup, error) {
 		if group == nil {
 			group = p.startGroup(first, splitsKey)
 		}
-		if len(p.cuts) > 0 && bytes.Compare(last, p.cuts[0]) >= 0 {
+		if p.cuts.Reached(last) {
 			cutBatch(p.buffers, p.cuts[0])
 			_, last = endsOfBatch(p.buffers)
 		}
@@ -225,12 +226,12 @@ func (p *pass) chooseRows() (int, error) {
 			return 0, err
 		}
 	}
-	return chooseBatch(p.buffers, p.newestWins), nil
+	return chooseBatch(p.buffers, !p.rule.AppendOnly), nil
 }
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
 	switch {
-	case group.rows+int64(rows) > int64(sizes.groupRows), len(p.cuts) > 0 && bytes.Compare(key, p.cuts[0]) >= 0:
+	case group.rows+int64(rows) > int64(sizes.groupRows), p.cuts.Reached(key):
 		return true
 	case p.out == nil:
 		return false
@@ -244,7 +245,7 @@ func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey 
 
 func (p *pass) startGroup(key []byte, splitsKey bool) *rowGroup {
 	group := &rowGroup{minKey: key, splitsKey: splitsKey, chunks: make([]*column.Chunk, len(p.columns))}
-	group.afterCut = p.cuts.Pass(key)
+	p.cuts.Pass(key)
 	for _, c := range p.keys {
 		p.startChunk(c)
 	}
@@ -277,7 +278,7 @@ func (p *pass) takeBatch(group *rowGroup) error {
 	p.sorter.sortBatch(column.Extend(&p.orders, rows))
 	clear(column.Extend(&p.sums, rows))
 	next.kept = rows
-	if p.newestWins && len(next.takes) > 1 {
+	if len(next.takes) > 1 && p.rule.Fate(true, false) == merging.Overwritten {
 		next.kept = p.putOverwrittenLast(p.orders[next.start:])
 	}
 	group.estimate += estimate * float64(next.kept) / float64(rows)

@@ -1,14 +1,15 @@
-// Package readback chooses the jobs whose outputs are read again before they commit.
-//
-// Digests are taken of the rows that are given to a writer, so they cannot show its bugs. Reading an output back can,
-// and costs about a third of a merge. So it is done until one job of each kind has passed, and then for a sample.
-package readback
+package merging
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
+
+	"github.com/quarrystone/tamp/worker"
 )
 
+// Reading an output back costs about a third of a merge. So it is done until one job of each kind has passed, and then for a sample.
 const (
 	oneIn = 32
 	// With more kinds than this, each is read back again.
@@ -36,4 +37,12 @@ func (s *Sample) Passed(kind uint64) {
 		s.passed = map[uint64]bool{}
 	}
 	s.passed[kind] = true
+}
+
+// BlameWriter words the failure of an output to read back. The worker's own disk may be at fault instead.
+func BlameWriter(err error) error {
+	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil {
+		return err
+	}
+	return fmt.Errorf("the merger is faulty: an output does not read back: %w", err)
 }
