@@ -35,15 +35,21 @@ func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 	return nil, fmt.Errorf("the format of table %q is %q, and only %q are built in, so it needs your own writers, readers and workers", table.Name, table.Format, names)
 }
 
-// programBytes is about what a worker needs beside its jobs.
-const programBytes = 32 << 20
+// programBytes is about what a worker's code takes, which Go's memory limit does not count.
+const programBytes = 40 << 20
+
+// shareMemory divides what a worker's process may use. Its jobs' budget leaves a quarter of the heap for garbage.
+func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
+	heapBytes = min(max(process-min(process, programBytes), process/2), math.MaxInt64)
+	return heapBytes, heapBytes - heapBytes/4
+}
 
 type workerCmd struct {
 	clusterFlag
 	Slots       uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
 	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
-	Memory      byteSize      `placeholder:"SIZE" help:"What jobs may take together. One that does not fit waits, or merges in passes. Default: half of what the machine or cgroup allows."`
+	Memory      byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, or merges in passes. By default, jobs get half of what the machine or cgroup allows."`
 	Grace       time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
 	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec        []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
@@ -81,9 +87,9 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return usageError{err}
 	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
-	if c.Memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
-		// Otherwise garbage could grow as large as the budget again before it is collected.
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(min(c.Memory+c.Memory/4, math.MaxInt64/2)) + programBytes))
+	heapBytes, jobBytes := shareMemory(uint64(c.Memory))
+	if heapBytes > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
 	}
 	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before FitWorker changes it.
 	defer procs.FitWorker(slots)()
@@ -114,7 +120,7 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	build := cmp.Or(c.Build, version())
 	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
 	return worker.Run(ctx, cl, worker.Config{
-		Mergers: mergers, Store: store, Slots: slots, MemoryBytes: uint64(c.Memory), Grace: c.Grace,
+		Mergers: mergers, Store: store, Slots: slots, MemoryBytes: jobBytes, Grace: c.Grace,
 		Name: c.Name, Build: build, Logger: logger,
 	})
 }
