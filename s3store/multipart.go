@@ -31,7 +31,7 @@ var (
 
 const (
 	partBytes = 16 << 20
-	maxParts = 10000
+	maxParts  = 10000
 	// A server that copies bytes before it answers does so this many times faster than the slowest network.
 	serverCopyFactor = 64
 
