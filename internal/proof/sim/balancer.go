@@ -41,10 +41,11 @@ func (w *world) starve(n *node) func() {
 // Self implements balance.Env.
 func (b *balancerHost) Self() (self balance.Self) {
 	for _, h := range b.hosts {
-		if h != nil {
+		if h != nil && h.isSeated() {
 			self.Replicas = append(self.Replicas, h.shard.Status())
 		}
 	}
+	self.Leaving = b.node.placement.Member(b.node.id).IsLeaving()
 	if b.now < b.node.stalledUntil {
 		self.DiskWait = time.Second
 	}

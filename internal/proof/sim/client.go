@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -87,6 +88,9 @@ func (c *client) ping() {
 
 func (c *client) connect() {
 	c.at = (c.at + 1) % len(c.nodes)
+	for placement.HasLeft(c.placement, c.nodes[c.at].id) {
+		c.at = (c.at + 1) % len(c.nodes)
+	}
 	c.stream, c.heardAt = c.dial(c.nodes[c.at].server), c.now
 }
 

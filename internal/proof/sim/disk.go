@@ -37,6 +37,8 @@ type storedWrite struct {
 	truncateFrom, dropThrough, base, commit uint64
 	entries                                 []storedEntry
 	state, marker                           []byte
+	// seated says that Raft runs once it is stored.
+	seated bool
 }
 
 func newDisk() *disk { return &disk{files: map[uint64][]byte{}} }
@@ -53,7 +55,7 @@ func (w *world) serialize(write *replica.Write) *storedWrite {
 		base: write.State.GetSnapshot().GetIndex(), commit: write.State.GetCommit(),
 	}
 	if marker := write.State.GetMarker(); marker != nil {
-		s.marker = w.encode(marker)
+		s.marker, s.seated = w.encode(marker), write.State.GetTenure() == wire.Tenure_TENURE_HOLDING
 	}
 	for _, e := range write.Entries {
 		s.entries = append(s.entries, storedEntry{e.GetIndex(), w.encode(e)})
@@ -74,7 +76,7 @@ func (d *disk) store(w *world, write *storedWrite) {
 			w.fail("a write leaves entry %d in place %d after a snapshot at %d", e.index, i+1, d.base)
 		}
 	}
-	if write.marker != nil {
+	if write.seated {
 		d.forgetful, d.joined = false, true
 	}
 }
@@ -100,14 +102,14 @@ func (h *host) Write(write *replica.Write) {
 	h.writing = stored
 	h.after(h.diskTime(), func() {
 		h.writing = nil
-		if h.disk.forgetful && stored.marker != nil {
+		if h.disk.forgetful && stored.seated {
 			h.reach("recovery from a lost disk")
 		}
 		h.disk.store(h.world, stored)
 		h.inspectWrite(write, stored)
 		h.after(h.between(0, 100*us), func() {
 			h.disk.marker = stored.marker
-			if recovered := stored.marker != nil; recovered != h.recovered {
+			if recovered := stored.seated; recovered != h.recovered {
 				h.recovered = recovered
 				h.reviewOutage()
 			}
@@ -170,7 +172,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 	// Any boot of the donor may get the request, and long after its offer.
 	h.after(h.latency()+h.between(0, pick(h.world, 0, 0, 0, time.Second)), func() {
 		s := h.world.node(from).server
-		if s == nil {
+		if s == nil || s.hosts[h.group.id] == nil {
 			reply(nil)
 			return
 		}

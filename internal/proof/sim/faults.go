@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // aftermath is how long a fault is taken to disturb the cluster after it ends: an election's time, and a client's patience.
@@ -87,7 +88,11 @@ func (w *world) startFaults() {
 		}
 		// Random times seldom fall in the short steps where the bugs are.
 		if w.oneIn(3) {
-			w.weather.traps[pick(w, "write", "snapshot", "copy", "election")] = func(n *node) { w.inject(kind, n) }
+			steps := []string{"write", "snapshot", "copy", "election"}
+			if w.plan.moving {
+				steps = append(steps, "arrival", "departure", "handover", "departure", "handover")
+			}
+			w.weather.traps[pick(w, steps...)] = func(n *node) { w.inject(kind, n) }
 		} else {
 			w.inject(kind, target)
 		}
@@ -184,11 +189,11 @@ func (w *world) override(lost *node) func() {
 
 // mayForget keeps to the promises' assumption: at most a minority have lost state and not yet recovered.
 // A member that has never recovered counts among them.
-func (w *world) mayForget(n *node) bool {
+func (w *world) mayForget(n *node, earlier *tampv1.Placement) bool {
 	for _, g := range w.groups {
 		forgetful := 0
-		for _, id := range g.members {
-			if d := w.node(id).disks[g.id]; id == n.id || d.forgetful || !d.joined {
+		for _, seat := range w.placement.Shards[g.id].Seats {
+			if w.mayHaveForgotten(g, seat, n, earlier) {
 				forgetful++
 			}
 		}
@@ -200,11 +205,12 @@ func (w *world) mayForget(n *node) bool {
 }
 
 // replaceDisks puts other contents under a node. The markers are not on its disk, so they stay unless it loses power.
-func (w *world) replaceDisks(n *node, replacement func(shard int) *disk) func() {
-	if w.plan.overrides || !w.mayForget(n) {
+func (w *world) replaceDisks(n *node, earlier *tampv1.Placement, replacement func(shard int) *disk) func() {
+	if w.plan.overrides || !w.mayForget(n, earlier) {
 		return nil
 	}
 	end := w.takeDown(n, w.oneIn(2))
+	n.placement = earlier
 	for i, old := range n.disks {
 		if old == nil {
 			continue
@@ -220,7 +226,7 @@ func (w *world) replaceDisks(n *node, replacement func(shard int) *disk) func() 
 // wipe empties a whole disk, or only some shards' folders, as when damage has them set aside.
 func (w *world) wipe(n *node) func() {
 	whole := w.oneIn(2)
-	return w.replaceDisks(n, func(int) *disk {
+	return w.replaceDisks(n, n.placement, func(int) *disk {
 		if whole || w.oneIn(2) {
 			return newDisk()
 		}
@@ -235,7 +241,7 @@ func (w *world) copyDisks(n *node) {
 			disks[i] = d.clone()
 		}
 	}
-	n.copies = append(n.copies, disks)
+	n.copies = append(n.copies, diskCopy{disks, n.placement})
 }
 
 func (w *world) rollBack(n *node) func() {
@@ -243,7 +249,12 @@ func (w *world) rollBack(n *node) func() {
 		return nil
 	}
 	old := pick(w, n.copies...)
-	return w.replaceDisks(n, func(shard int) *disk { return old[shard].clone() })
+	return w.replaceDisks(n, old.placement, func(shard int) *disk {
+		if old.disks[shard] == nil {
+			return newDisk()
+		}
+		return old.disks[shard].clone()
+	})
 }
 
 func (w *world) pause(n *node) func() {
@@ -378,12 +389,12 @@ func (w *world) reviewOutage() {
 }
 
 func (w *world) hasMajority(g *group) bool {
-	hosts := slices.DeleteFunc(w.hostsOf(g), func(h *host) bool { return h == nil || !h.recovered || h.pauses > 0 })
+	hosts := slices.DeleteFunc(w.hostsOf(g), func(h *host) bool { return !h.recovered || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat] })
 	for set := range uint(1) << len(hosts) {
 		together := 2*bits.OnesCount(set) > len(g.members)
 		for i, a := range hosts {
 			for j, b := range hosts[:i] {
-				together = together && (set>>i&1 == 0 || set>>j&1 == 0 || w.connected(a.node.id, b.node.id))
+				together = together && (set>>i&1 == 0 || set>>j&1 == 0 || a.seat != b.seat && w.connected(a.node.id, b.node.id))
 			}
 		}
 		if together {

@@ -17,8 +17,12 @@ const compareEvery = 32
 
 // A group is what the simulator has seen of one shard's replicas.
 type group struct {
-	id      uint32
-	members []uint64
+	id uint32
+	// members are those of init, and so the ids of the seats.
+	members    []uint64
+	everHosted map[uint64]bool
+	// epochs holds, by seat, the latest in which a replica has acted in it.
+	epochs  map[uint64]uint64
 	leaders map[uint64]uint64
 	// outageSince is when it lost its working majority, or 0 while it has one.
 	outageSince time.Duration
@@ -28,7 +32,7 @@ type group struct {
 
 func newGroup(id uint32, members []uint64) *group {
 	return &group{
-		id: id, members: members, leaders: map[uint64]uint64{},
+		id: id, members: members, everHosted: map[uint64]bool{}, epochs: map[uint64]uint64{}, leaders: map[uint64]uint64{},
 		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{},
 	}
 }
@@ -37,11 +41,11 @@ func (h *host) String() string { return fmt.Sprintf("node %d, shard %d,", h.node
 
 func (h *host) leads() bool { return h.status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER }
 
-// hostsOf returns a group's running replicas.
+// hostsOf returns a group's running replicas, apart from those that are arriving or have departed.
 func (w *world) hostsOf(g *group) []*host {
 	var hosts []*host
-	for _, id := range g.members {
-		if s := w.node(id).server; s != nil {
+	for _, n := range w.nodes {
+		if s := n.server; s != nil && s.hosts[g.id] != nil && s.hosts[g.id].isSeated() {
 			hosts = append(hosts, s.hosts[g.id])
 		}
 	}
@@ -64,6 +68,7 @@ func (h *host) inspect() {
 	before := h.status
 	h.status = h.shard.Replica().Status()
 	now := h.status
+	h.inspectMove(before)
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {
@@ -91,11 +96,15 @@ func (h *host) inspectElection() {
 	h.trip("election")
 }
 
-// inspectDurable checks that an applied entry is on a majority of disks, lost ones included.
+// inspectDurable checks that an applied entry is on the disks of a majority of the seats, lost ones included. A copy made ahead of a handover does not count.
 func (h *host) inspectDurable(index uint64) {
 	copies := 0
-	for _, id := range h.group.members {
-		if d := h.world.node(id).disks[h.group.id]; d.forgetful || d.last() >= index {
+	holds := func(member uint64) bool {
+		d := h.world.node(member).disks[h.group.id]
+		return d != nil && (d.forgetful || d.joined && d.last() >= index)
+	}
+	for _, seat := range h.placement.Shards[h.group.id].Seats {
+		if slices.ContainsFunc(seat.Claimants(), holds) {
 			copies++
 		}
 	}

@@ -10,13 +10,16 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A node is a machine. It outlasts the processes that run on it.
 type node struct {
 	id uint64
-	// disks has an entry for each shard, which is nil if the node does not host it.
+	// disks has an entry for each shard, which is nil if the node has never hosted it.
 	disks []*disk
+	// placement is the one that it has stored.
+	placement *tampv1.Placement
 	// server is nil while the node is down.
 	server *server
 	// skew is what its monotonic clock reads ahead of the world's.
@@ -29,7 +32,12 @@ type node struct {
 	// starvation counts the faults that make it look short of CPU.
 	starvation int
 	// copies are earlier states of disks, for a rollback.
-	copies [][]*disk
+	copies []diskCopy
+}
+
+type diskCopy struct {
+	disks     []*disk
+	placement *tampv1.Placement
 }
 
 // A server is one boot of a node. It does for the core what package node does in production.
@@ -49,9 +57,12 @@ type server struct {
 type host struct {
 	*server
 	group *group
-	disk  *disk
-	shard *shard.Shard
-	loop  loop
+	seat  uint64
+	// dropped says that its seat has moved, so that it takes no more steps.
+	dropped bool
+	disk    *disk
+	shard   *shard.Shard
+	loop    loop
 	// writing is the write in flight, if it is not yet on the disk.
 	writing *storedWrite
 	// recovered is true while the latest write says that Raft runs.
@@ -79,14 +90,15 @@ func (s *server) clock() time.Duration { return s.now + s.node.skew }
 
 func (w *world) startNodes() {
 	genesis := w.plan.genesis
+	w.placement = placement.Initial(genesis)
 	for _, member := range genesis.GetMembers() {
-		w.nodes = append(w.nodes, &node{id: member.GetId(), disks: make([]*disk, genesis.GetShards()), skew: w.between(0, time.Hour)})
+		w.nodes = append(w.nodes, &node{id: member.GetId(), placement: w.placement, disks: make([]*disk, genesis.GetShards()), skew: w.between(0, time.Hour)})
 	}
 	if w.oneIn(8) {
 		pick(w, w.nodes...).wallSkew = w.between(-48*time.Hour, 48*time.Hour)
 	}
 	for id := range genesis.GetShards() {
-		g := newGroup(id, placement.Initial(genesis).Holders(id))
+		g := newGroup(id, w.placement.Holders(id))
 		w.groups = append(w.groups, g)
 		for _, member := range g.members {
 			d := newDisk()
@@ -104,7 +116,7 @@ func (w *world) startNodes() {
 func (w *world) node(id uint64) *node { return w.nodes[id-1] }
 
 func (w *world) boot(n *node) {
-	if n.server != nil {
+	if n.server != nil || n.placement.Member(n.id).IsRemoved() {
 		return
 	}
 	w.logf("node %d boots", n.id)
@@ -126,21 +138,21 @@ func (w *world) boot(n *node) {
 	}
 	s.tick(&s.doorLoop, s.door.Tick)
 	s.startBalancer()
-	for i, d := range n.disks {
-		if d != nil {
-			s.hosts[i] = s.startHost(w.groups[i], d)
-		}
-	}
+	s.followPlacement()
+	s.startMover()
 }
 
 func (s *server) startHost(g *group, d *disk) *host {
-	h := &host{server: s, group: g, disk: d}
-	config := shard.Config{Genesis: s.plan.genesis, Placement: placement.Initial(s.plan.genesis), Shard: g.id, Replica: replica.Config{
+	h := &host{server: s, group: g, disk: d, seat: s.node.placement.SeatOf(g.id, s.node.id).GetId()}
+	config := shard.Config{Genesis: s.plan.genesis, Placement: s.node.placement, Shard: g.id, Replica: replica.Config{
 		ID: s.node.id, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
 	}}
 	h.shard = shard.New(s.clock(), config, h.load(), h)
 	h.loop.advance = func() {
 		h.loop.due = false
+		if h.dropped {
+			return
+		}
 		if h.shard.Advance(s.clock()) {
 			s.wake(&h.loop)
 		}
@@ -148,7 +160,11 @@ func (s *server) startHost(g *group, d *disk) *host {
 		h.inspect()
 	}
 	s.wake(&h.loop)
-	s.tick(&h.loop, h.shard.Tick)
+	s.tick(&h.loop, func(now time.Duration) {
+		if !h.dropped {
+			h.shard.Tick(now)
+		}
+	})
 	startChores(h)
 	return h
 }
@@ -252,7 +268,9 @@ func (w *world) resetConnections(dead *node) {
 }
 
 func (h *host) interrupt() {
-	if !h.recovered {
+	if !h.isSeated() {
+		h.reach("crash during a move")
+	} else if !h.recovered {
 		h.reach("crash during recovery")
 	}
 	if len(h.disk.files) > 1 {
@@ -275,7 +293,9 @@ func (s *server) Forward(to uint64, f *wire.Forward) {
 		f := decode[wire.Forward](s.world, data)
 		h := peer.hosts[f.GetShard()]
 		if h == nil {
-			s.fail("node %d forwards to node %d, which does not host shard %d", from, to, f.GetShard())
+			if !s.groups[f.GetShard()].everHosted[to] {
+				s.fail("node %d forwards to node %d, which has never hosted shard %d", from, to, f.GetShard())
+			}
 			return
 		}
 		h.shard.Forward(peer.clock(), from, f)
@@ -297,6 +317,9 @@ func (h *host) Send(to uint64, m *wire.ReplicaMessage) {
 	data, from := h.encode(m), h.node.id
 	h.send(from, to, func(peer *server) {
 		other := peer.hosts[h.group.id]
+		if other == nil && h.plan.moving {
+			return
+		}
 		other.shard.Replica().Receive(peer.clock(), from, decode[wire.ReplicaMessage](h.world, data))
 		other.exchange()
 	})
@@ -309,7 +332,7 @@ type network struct {
 	// storms counts the faults that lose, delay and repeat messages on every link.
 	storms int
 	// arrivals holds when each link's latest message arrives, to keep a calm link in order.
-	arrivals [8][8]time.Duration
+	arrivals [maxNodes + 1][maxNodes + 1]time.Duration
 }
 
 func (w *world) send(from, to uint64, receive func(*server)) {

@@ -221,6 +221,9 @@ func (w *world) unfinished() string {
 			}
 		}
 	}
+	if what := w.unmoved(); what != "" {
+		return what
+	}
 	if what := w.unrested(); what != "" {
 		return what
 	}

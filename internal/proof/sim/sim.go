@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A Result is the outcome of one seed.
@@ -34,6 +36,7 @@ type Result struct {
 // Run simulates one seed. If trace is not nil, it gets a line for each fault, change of state and recorded event.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
+	w.plan.moving = seed%4 == 1 && wire.Level == wire.BaseLevel
 	w.play()
 	result := Result{Seed: seed, Digest: w.digest.Sum64(), Reached: w.reached, Simulated: w.now}
 	if w.err != nil {

@@ -51,7 +51,7 @@ func TestSeeds(t *testing.T) {
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
 		"checked: timely job starts beside a failing table",
-		"the balancer moves a leader",
+		"the balancer moves a leader", "seat handed over", "seat recovered without a handover", "crash during a move", "member removed",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
 	for _, kind := range faultKinds() {
@@ -113,6 +113,9 @@ func TestNarrowConditions(t *testing.T) {
 				table.Policy = &tampv1.Policy{FanIn: 2, QuietMs: 1500}
 			}
 		}},
+		{"members that come and go, and no fault to excuse a delay", "seat handed over", func(p *plan) {
+			p.faults, p.moving, p.ingestGap = nil, true, 100*ms
+		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
 		}},
@@ -148,7 +151,7 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 		w.after(3500*ms, func() {
 			restart := w.takeAllDown(true)
 			for _, n := range w.nodes {
-				n.disks = n.copies[0]
+				n.disks = n.copies[0].disks
 			}
 			// Leaves it to the clients' history, which is all that a real cluster has.
 			for _, g := range w.groups {

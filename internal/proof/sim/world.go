@@ -28,13 +28,15 @@ type world struct {
 	steps int
 	err   error
 
-	plan    *plan
-	nodes   []*node
-	groups  []*group
-	net     network
-	store   store
-	clients []*client
-	weather weather
+	plan   *plan
+	nodes  []*node
+	groups []*group
+	// placement is the latest that any node has heard of.
+	placement *tampv1.Placement
+	net       network
+	store     store
+	clients   []*client
+	weather   weather
 	// upgrader is nil unless the build knows a next level.
 	upgrader *upgrader
 	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
@@ -84,6 +86,7 @@ func (w *world) start() {
 	}
 	w.startClient("archivist", startArchivist)
 	w.startFaults()
+	w.startChangingMembers()
 	w.startUpgrade()
 }
 
@@ -255,6 +258,8 @@ type plan struct {
 	losingOutputs bool
 	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.
 	failingPartition bool
+	// In a moving run, members are added and removed.
+	moving bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.
 	calmFor time.Duration
 
