@@ -12,7 +12,7 @@
 //
 //   - A move must leave its target clearly less loaded than its source was, so no move can justify its reverse.
 //   - An imbalance must last for a few seconds before anything moves.
-//   - A shard that was moved stays where it is for a while, unless its new leader is short of CPU.
+//   - A shard that was moved does not go back for a while, unless its new leader is short of CPU.
 //   - A member that is short of CPU loses weight quickly, and regains it slowly and only while it is clearly at ease.
 //
 // journal/balancer.md has the measurements, and the designs that were set aside.

@@ -61,8 +61,8 @@ type shard struct {
 	// asked is the handover that was last asked for, until the term ends.
 	asked   *wire.LeaderChange
 	askedAt time.Duration
-	// The balancer has moved it, and leaves it alone until then.
-	stayUntil time.Duration
+	// moved is the move that began the term, if one did.
+	moved move
 }
 
 // A move is a handover that was seen to succeed.
@@ -77,6 +77,8 @@ func (m *member) late() time.Duration { return time.Duration(m.load.GetLateUs())
 
 func (m *member) shortOfCPU() bool { return m.strained >= strainedPeriods }
 
+const settling = "has only just become ready"
+
 // excluded says why a member may not be given a shard now, or returns "".
 func (m *member) excluded(now time.Duration) string {
 	switch {
@@ -87,7 +89,7 @@ func (m *member) excluded(now time.Duration) string {
 	case now < m.restUntil:
 		return "was lately short of CPU"
 	case now-m.fitSince < settleFor:
-		return "has only just become ready"
+		return settling
 	}
 	return ""
 }
@@ -128,9 +130,10 @@ func (p *picture) hearLeader(now time.Duration, from uint64, reported *wire.Shar
 		return // It has been deposed, and does not know yet.
 	}
 	if reported.GetTerm() != s.term {
+		s.moved = move{}
 		if s.asked.GetTo() == from {
-			s.stayUntil = now + stayFor
-			p.moves = append(p.moves[max(0, len(p.moves)+1-keptMoves):], move{s.asked, now})
+			s.moved = move{s.asked, now}
+			p.moves = append(p.moves[max(0, len(p.moves)+1-keptMoves):], s.moved)
 		}
 		s.asked = nil
 	}

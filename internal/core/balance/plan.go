@@ -20,8 +20,8 @@ const (
 	patience, betweenPlans = 2 * period, 2 * period
 	// A plan takes at most this many shards from a member, and gives at most as many to one.
 	movesPerMember = 3
-	// A shard that was moved stays for stayFor. One whose handover came to nothing is passed over for retryAfter.
-	stayFor, retryAfter = 30 * time.Second, 4 * period
+	// A shard that was moved does not go back for stayAwayFor. One whose handover came to nothing is passed over for retryAfter.
+	stayAwayFor, retryAfter = 30 * time.Second, 4 * period
 )
 
 // A tally is a member's load, as a plan in the making would leave it.
@@ -87,16 +87,14 @@ func (p *picture) tally() map[uint64]*tally {
 func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned []bool) (best *candidate) {
 	for i, s := range p.shards {
 		from := tallies[s.leader]
-		switch {
-		case from == nil || planned[i] || from.gave == movesPerMember:
-			continue
-		case s.asked != nil && now-s.askedAt < retryAfter, now < s.stayUntil && !from.shortOfCPU():
+		if from == nil || planned[i] || from.gave == movesPerMember || s.asked != nil && now-s.askedAt < retryAfter {
 			continue
 		}
 		cost := leadingCost + s.rate
 		for _, id := range s.reported.GetKeepingUp() {
 			to := tallies[id]
-			if to == nil || to.took == movesPerMember || to.excluded(now) != "" {
+			goesBack := id == s.moved.GetFrom() && now-s.moved.at < stayAwayFor && !from.shortOfCPU()
+			if to == nil || to.took == movesPerMember || to.excluded(now) != "" || goesBack {
 				continue
 			}
 			c := &candidate{shard: i, from: from, to: to, before: from.load() / from.weight}

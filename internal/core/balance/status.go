@@ -47,6 +47,7 @@ func (b *Balancer) summary(members []*tampv1.MemberLoad) string {
 	var notes []string
 	for _, m := range members {
 		switch {
+		case m.GetExcluded() == settling && m.GetLeads() > 0: // As all do just after a start.
 		case m.GetExcluded() != "":
 			notes = append(notes, fmt.Sprintf("%s gets no new shard to lead, because it %s", m.GetName(), m.GetExcluded()))
 		case m.GetWeight() < 1:

@@ -63,6 +63,8 @@ func (s sink) node(status *tampv1.NodeStatus) {
 		s.with("resource", r.Name).gauge("resource_limit_bytes", "The use at which ingests begin to be refused.", float64(r.LimitBytes))
 	}
 	s.balancer(status.Balancer, status.Id)
+	moving, waiting := status.Placement.Moves()
+	s.gauge("replicas_to_move", "Replicas that are moving to another member, or wait their turn. Every node counts those of the whole cluster.", float64(moving+waiting))
 	detail := status.Detail
 	if detail.GetCommitSeconds() == nil {
 		return
@@ -86,13 +88,15 @@ func (s sink) node(status *tampv1.NodeStatus) {
 func (s sink) balancer(b *tampv1.BalancerStatus, member uint64) {
 	s.counter("balancer_handovers", "Shards that the balancer has asked this node to hand over.", b.GetHandovers())
 	s.gauge("balancer_paused", "1 if an operator has paused the balancer.", one(b.GetPaused()))
+	own := &tampv1.MemberLoad{Weight: 1} // Until its first report.
 	for _, m := range b.GetMembers() {
 		if m.Id == member {
-			s.gauge("cpu_wait_seconds", "How long this node's work waited for a processor in the last second, on average.", m.CpuWaitMs/1000)
-			s.gauge("balancer_weight", "The part of an even share of the load that this node is given. It falls while the node is short of CPU.", m.Weight)
-			s.gauge("balancer_excluded", "1 if this node is given no shard to lead for now.", one(m.Excluded != ""))
+			own = m
 		}
 	}
+	s.gauge("cpu_wait_seconds", "How long this node's work waited for a processor in the last second, on average.", own.CpuWaitMs/1000)
+	s.gauge("balancer_weight", "The part of an even share of the load that this node is given. It falls while the node is short of CPU.", own.Weight)
+	s.gauge("balancer_excluded", "1 if this node is given no shard to lead for now.", one(own.Excluded != ""))
 }
 
 func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {

@@ -62,10 +62,11 @@ export function members({ members, shards, upgrade }) {
   ])];
 }
 
-export function balancer({ balancer: { summary, paused, members, moves } }) {
+export function balancer({ balancer: { summary, paused, members, moves }, moves: seats }) {
   const most = Math.max(...members.map((m) => m.commands_per_second));
   return [
     heading("Balancer", paused ? badge("warn", summary) : summary),
+    seats !== "" && h("p", {}, "Seats: ", seats),
     grid(members, [
       ["Member", (m) => name(m.name)],
       ["Leads", (m) => count(m.leads), "number"],
