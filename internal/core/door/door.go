@@ -37,6 +37,7 @@ type Door struct {
 	sweptAt      time.Duration
 	pacer        pace.Pacer
 	crowded      bool
+	steering     steering
 
 	links     []*link   // One for each shard.
 	nextLink  int       // Shards take turns at free slots.
@@ -73,6 +74,7 @@ type Session struct {
 	// The shard whose turn it is at the session's slots.
 	link      *link
 	linkUntil time.Duration
+	steeredAt time.Duration
 	worker    *worker // Of the latest poll.
 	// It leaves this many of the jobs on offer to others, until then.
 	spared     int

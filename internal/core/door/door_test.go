@@ -233,33 +233,6 @@ func TestARetryGoesToAnotherWorkerIfOneIsIdle(t *testing.T) {
 	}
 }
 
-func TestOnlyABusyShardThatKeepsUpLosesItsTurnToThisMembersOwn(t *testing.T) {
-	own := &wire.Offer{Format: "f", Jobs: 1000, Rate: 30_000}
-	for _, c := range []struct {
-		name  string
-		other *wire.Offer
-		turns int
-	}{
-		{"as fast", &wire.Offer{Format: "f", Jobs: 1000, Rate: 30_000}, 0},
-		{"slower", &wire.Offer{Format: "f", Jobs: 1000, Rate: 20_000}, 5},
-		{"as fast, with more to do", &wire.Offer{Format: "f", Jobs: 2000, Rate: 30_000}, 5},
-		{"twice as fast, with a backfill", &wire.Offer{Format: "f", Jobs: 1 << 20, Rate: 60_000}, 0},
-		{"not busy", &wire.Offer{Format: "f", Jobs: 1, Rate: busyRate - 1}, 5},
-	} {
-		r := newRig(t, 2)
-		r.Report(0, r.member, &wire.Report{Shard: 0, Term: 1, Offers: []*wire.Offer{own}})
-		r.Report(0, 2, &wire.Report{Shard: 1, Term: 1, Offers: []*wire.Offer{c.other}})
-		turns := 0
-		for range 10 {
-			l, _ := r.linkWithWork(&Session{}, &slots{formats: []string{"f"}})
-			turns += int(l.shard)
-		}
-		if turns != c.turns {
-			t.Errorf("%s: the other shard got %d turns of 10, want %d", c.name, turns, c.turns)
-		}
-	}
-}
-
 func TestClaimsForOneFormatDoNotUseUpAnothersOffer(t *testing.T) {
 	r := newRig(t, 1)
 	r.call(r.open(1), poll(1, "busy"), poll(2, "busy"))

@@ -7,36 +7,39 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
+// While slots are scarce, tables share them by time whichever shards they are in: each claim goes to a shard whose
+// next job would finish first in virtual time. When it is the leaders that are scarce, steering.go chooses instead.
+
 const (
 	shardTurn = 50 * time.Millisecond
-	// At this many jobs a second, a shard's leader is scarcer than workers are.
-	busyRate = 5000
 	// Shards whose virtual times are this close count as level, and take turns.
 	clockTolerance = int64(50 * time.Millisecond)
 )
 
-// linkWithWork picks the shard and the offer for a claim, among those that are not ahead in their share of
-// slots. They take turns, but a session stays with one for a moment: with very short jobs, its slots' verdicts
-// and next grants then come from one log entry and go out in one message. Longer jobs see a new shard at each poll.
+// linkWithWork picks the shard and the offer for a claim.
 func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
 	if d.now >= s.spareUntil {
 		s.spared = 0
 	}
+	if d.leadersAreScarce() {
+		return d.steer(s, group)
+	}
+	return d.fairLink(s, group)
+}
+
+// fairLink picks among the shards that are not ahead in their share of slots. They take turns, but a session stays
+// with one for a moment: with very short jobs, its slots' verdicts and next grants then come from one log entry and
+// go out in one message. Longer jobs see a new shard at each poll.
+func (d *Door) fairLink(s *Session, group *slots) (*link, *wire.Offer) {
 	if s.link != nil && d.now < s.linkUntil {
 		if offer := d.fairOffer(s, s.link, group); offer != nil {
 			return s.link, offer
 		}
 	}
-	var own *wire.Offer
-	for _, l := range d.links {
-		if l.leader == d.member && own == nil {
-			own = d.fairOffer(s, l, group)
-		}
-	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)
 		l := d.links[d.nextLink]
-		if offer := d.fairOffer(s, l, group); offer != nil && (l.leader == d.member || !wellServed(offer, own, d.crowded)) {
+		if offer := d.fairOffer(s, l, group); offer != nil {
 			s.link, s.linkUntil = l, d.now+shardTurn
 			return l, offer
 		}
@@ -45,12 +48,11 @@ func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
 }
 
 // fairOffer returns a shard's offer for a session, unless another shard's next job of that format would finish
-// earlier in virtual time. So tables share slots by time whichever shards they are in. That matters only while
-// slots are what is scarce, so a busy shard or a crowded door skips the comparison.
+// earlier in virtual time.
 func (d *Door) fairOffer(s *Session, l *link, group *slots) *wire.Offer {
 	offer := l.offerFor(d.now, s, group)
-	if offer == nil || offer.GetRate() >= busyRate || d.crowded {
-		return offer
+	if offer == nil {
+		return nil
 	}
 	same := &slots{formats: []string{offer.GetFormat()}, honoursCuts: group.honoursCuts}
 	for _, other := range d.links {
@@ -67,9 +69,9 @@ func (l *link) finish(o *wire.Offer) int64 {
 }
 
 // latestClock returns the latest virtual time among the shards that offer a format. It is 0 if there is only
-// one of them, or if the door is too crowded to compare them.
+// one of them, or if the door does not compare them.
 func (d *Door) latestClock(format string) (clock int64) {
-	if d.crowded {
+	if d.leadersAreScarce() {
 		return 0
 	}
 	offers := 0
@@ -125,21 +127,6 @@ func (s *Session) avoid(l *link, now time.Duration, ms uint64) {
 		s.avoidUntil = map[*link]time.Duration{}
 	}
 	s.avoidUntil[l] = now + time.Duration(ms)*time.Millisecond
-}
-
-// wellServed reports whether another member's shard can lose its turn to one that this member leads, which
-// saves each job two hops. It must be busy, and be draining nearly as fast for its backlog. A backlog counts
-// for at most twice another's, so a backfill slows no other shard by more than that.
-// For a crowded door it is enough that the shard's jobs hardly wait.
-func wellServed(other, own *wire.Offer, crowded bool) bool {
-	if own != nil && crowded && other.GetPrompt() {
-		return true
-	}
-	if own == nil || other.GetRate() < busyRate {
-		return false
-	}
-	weight := min(max(float64(other.GetJobs())/float64(own.GetJobs()), 0.5), 2)
-	return float64(other.GetRate()) >= 0.8*weight*float64(own.GetRate())
 }
 
 // offerFor returns an offer that has a job left for one of the formats, or nil.
