@@ -30,7 +30,9 @@ type cell struct {
 	turn                 *list.Element
 	since                time.Duration
 	depthSlot, timerSlot int
-	wakesMs              int64
+	// The size of the merge that time or an operator has made possible, if that is known.
+	readyBytes uint64
+	wakesMs    int64
 }
 
 // A hint names a run whose blocks may have work.
@@ -50,24 +52,26 @@ type workload struct {
 	blocks, hints int
 	readyCells    int
 	jobs          int
-	// Of the blocks and of the jobs.
-	blockBytes, jobBytes int64
+	// Of the blocks, of the jobs, and of the cells' other merges.
+	blockBytes, jobBytes, cellBytes int64
 }
 
 func (w *workload) add(n workload) {
 	w.blocks, w.hints, w.readyCells, w.jobs = w.blocks+n.blocks, w.hints+n.hints, w.readyCells+n.readyCells, w.jobs+n.jobs
-	w.blockBytes, w.jobBytes = w.blockBytes+n.blockBytes, w.jobBytes+n.jobBytes
+	w.blockBytes, w.jobBytes, w.cellBytes = w.blockBytes+n.blockBytes, w.jobBytes+n.jobBytes, w.cellBytes+n.cellBytes
 }
 
 func (w workload) negated() workload {
-	return workload{-w.blocks, -w.hints, -w.readyCells, -w.jobs, -w.blockBytes, -w.jobBytes}
+	return workload{-w.blocks, -w.hints, -w.readyCells, -w.jobs, -w.blockBytes, -w.jobBytes, -w.cellBytes}
 }
 
 // chances errs on the high side. An offer that is too large costs only claims that find no job.
 func (w *workload) chances() int { return max(w.blocks+w.hints, w.readyCells) + w.jobs }
 
-func (h *hint) workload() workload {
-	if h.bytes == 0 {
+func (h hint) isBlock() bool { return h.bytes != 0 }
+
+func (h hint) workload() workload {
+	if !h.isBlock() {
 		return workload{hints: 1}
 	}
 	return workload{blocks: 1, blockBytes: int64(h.bytes)}
@@ -112,6 +116,11 @@ func newTableTimers() indexedHeap[*table] {
 
 // planned reports whether Tamp chooses the table's merges now.
 func planned(t *catalog.Table) bool { return t.Merging() && !t.Spec().GetPolicy().GetOwnPlanner() }
+
+// quiet reports whether a cell has had no ingest for the policy's quiet time.
+func (d *Dispatcher) quiet(t *table, c *cell) bool {
+	return d.ageMs() >= c.arrivedMs+int64(t.Spec().GetPolicy().GetQuietMs())
+}
 
 func (t *table) addCell(key catalog.Cell) *cell {
 	c := &cell{Cell: key.Detached(), tombstoneMs: runstore.Never}
@@ -256,7 +265,15 @@ func (d *Dispatcher) makeReady(t *table, c *cell) {
 	t.enqueue()
 }
 
+func (t *table) setReadyBytes(c *cell, bytes uint64) {
+	if bytes != c.readyBytes {
+		t.count(workload{cellBytes: int64(bytes) - int64(c.readyBytes)})
+		c.readyBytes = bytes
+	}
+}
+
 func (t *table) makeUnready(c *cell) {
+	t.setReadyBytes(c, 0)
 	for len(c.hints) > 0 {
 		t.dropHint(c)
 	}
@@ -276,7 +293,10 @@ func (t *table) noteLatest(c *cell) {
 }
 
 // served sends a cell to the back of the turns.
-func (t *table) served(c *cell) { t.turns.MoveToBack(c.turn) }
+func (t *table) served(c *cell) {
+	t.turns.MoveToBack(c.turn)
+	t.setReadyBytes(c, 0)
+}
 
 // cellInTurn returns the ready cell that should have the table's next job, or nil.
 func (t *table) cellInTurn() *cell {
@@ -308,21 +328,29 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 		if c == nil {
 			return choice{}, false
 		}
-		p := picker{Dispatcher: d, table: t, cell: c, cuts: cuts}
-		found, ok := p.pick()
-		if p.wantedCuts {
-			t.setCellAside(c.Cell)
-		}
-		if ok {
+		if found, ok := d.lookAt(t, c, cuts); ok {
 			return found, true
 		}
-		if d.misses < maxMisses {
-			t.makeUnready(c)
-			d.setTimer(t, c)
-		}
-		d.misses++
 	}
 	d.startSearch(t)
+	return choice{}, false
+}
+
+// lookAt returns a ready cell's next merge. If it has none, the cell is put to rest.
+func (d *Dispatcher) lookAt(t *table, c *cell, cuts bool) (choice, bool) {
+	p := picker{Dispatcher: d, table: t, cell: c, cuts: cuts}
+	found, ok := p.pick()
+	if p.wantedCuts {
+		t.setCellAside(c.Cell)
+	}
+	if ok {
+		return found, true
+	}
+	if d.misses < maxMisses { // Otherwise the picker may have stopped early.
+		t.makeUnready(c)
+		d.setTimer(t, c)
+	}
+	d.misses++
 	return choice{}, false
 }
 
@@ -370,15 +398,22 @@ func (d *Dispatcher) forget(t *table, c *cell) {
 	delete(t.known, c.Cell)
 }
 
+func (d *Dispatcher) timerDue() bool {
+	t := d.timers.top()
+	return t != nil && t.timers.top().wakesMs <= d.ageMs()
+}
+
+// wakeCells looks at the cells whose timers have ended. Only those that have a merge stay ready.
 func (d *Dispatcher) wakeCells() {
-	now := d.ageMs()
-	for range maxMisses {
+	for n := 0; n < maxMisses/2 && d.timerDue(); n++ {
 		t := d.timers.top()
-		if t == nil || t.timers.top().wakesMs > now {
-			return
-		}
 		c := t.timers.top()
 		d.stopTimer(t, c)
 		d.makeReady(t, c)
+		if len(c.hints) == 0 {
+			if found, ok := d.lookAt(t, c, t.format.lastClaimCuts); ok {
+				t.setReadyBytes(c, found.bytes())
+			}
+		}
 	}
 }

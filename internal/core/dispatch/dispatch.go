@@ -29,8 +29,8 @@ const (
 	maxMisses = 256
 	// A claim passes over at most this many tables whose jobs are not for its worker.
 	maxPassed = 1024
-	// Doors steer by an offer's rate, so it must show a change within a few entries.
-	rateMemory = 20 * time.Millisecond
+	// Doors steer by an offer's rate, so it must span a few of the turns that they give to each shard.
+	rateMemory = 100 * time.Millisecond
 	// A format is prompt once no job that was next in turn has waited this long, for as long again.
 	promptWait = 250 * time.Millisecond
 	// An idle shard logs the age clock this often while anything waits for it. A restart of every replica loses at most this.
@@ -158,6 +158,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	d.scanStep()
 	d.wakeCells()
 	d.searchStep()
+	d.misses = 0 // Claims have looks of their own.
 	d.wakeRetries()
 	d.failures.prune(now)
 }
@@ -226,7 +227,9 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 }
 
 // looking reports whether there may be jobs that the dispatcher has not had the time to find.
-func (d *Dispatcher) looking() bool { return d.misses >= maxMisses || len(d.scans)+len(d.searches) > 0 }
+func (d *Dispatcher) looking() bool {
+	return d.misses >= maxMisses || len(d.scans)+len(d.searches) > 0 || d.timerDue()
+}
 
 // TakeDecisions returns the commands, other than grants, that were decided on since the last call.
 // Each must be settled.

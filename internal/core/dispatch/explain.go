@@ -201,7 +201,7 @@ func (d *Dispatcher) DescribeReady(status *tampv1.ShardStatus) {
 			continue
 		}
 		ready := &tampv1.ReadyWork{
-			Format: f.name, Jobs: uint64(max(1, max(f.ready.blocks, f.ready.readyCells)+f.ready.jobs)), Bytes: uint64(f.ready.blockBytes + f.ready.jobBytes),
+			Format: f.name, Jobs: uint64(max(1, max(f.ready.blocks, f.ready.readyCells)+f.ready.jobs)), Bytes: uint64(f.ready.blockBytes + f.ready.jobBytes + f.ready.cellBytes),
 		}
 		status.Ready = append(status.Ready, ready)
 		status.ReadyJobs += ready.Jobs

@@ -125,8 +125,18 @@ func TestReadyWorkCountsJobsAndNotRuns(t *testing.T) {
 		t.Errorf("%d jobs are ready once only resting runs are left", jobs)
 	}
 	r.SetTime(10 * time.Minute)
-	if jobs, _ := ready(); jobs != 101 {
-		t.Errorf("%d jobs are ready once 101 cells are quiet", jobs)
+	// A hundred of them have 10 bytes, and one has 245.
+	if jobs, bytes := ready(); jobs != 101 || bytes != 1245 {
+		t.Errorf("%d jobs of %d bytes are ready once 101 cells are quiet", jobs, bytes)
+	}
+	r.apply(beginIngest("t")) // Any entry carries the age clock.
+	r.lead()
+	r.SetTime(r.now)
+	if jobs, bytes := ready(); jobs != 101 || bytes != 1245 {
+		t.Errorf("a new leader finds %d jobs of %d bytes", jobs, bytes)
+	}
+	if r.drain(); r.formats[0].ready != (workload{}) {
+		t.Errorf("at rest, %+v is ready", r.formats[0].ready)
 	}
 }
 

@@ -148,7 +148,7 @@ func (p *picker) pick() (choice, bool) {
 		p.misses++
 	}
 	if c.quietUntried {
-		quiet := p.ageMs() >= c.arrivedMs+int64(p.policy().GetQuietMs()) || pressed(p.table.Table)
+		quiet := p.quiet(p.table, c) || pressed(p.table.Table)
 		if runs := p.settle(quiet); runs != nil {
 			return choice{cell: c, since: c.since, inputs: runs}, true
 		}

@@ -28,6 +28,14 @@ func settled(t *catalog.Table, runs []seenRun) bool {
 	return true
 }
 
+// restlessBytes estimates what will merge of a quiet or a forced cell's runs.
+func restlessBytes(t *catalog.Table, runs []seenRun, forced bool) uint64 {
+	for !forced && len(runs) > 0 && t.Outweighs(weightOf(runs[:1]), weightOf(runs[1:]), 2) {
+		runs = runs[1:]
+	}
+	return weightOf(runs).Bytes
+}
+
 // oldestTombstoneMs returns the age of the oldest tombstone that needs a purge, among the oldest runs of a cell.
 func oldestTombstoneMs(runs []seenRun) int64 {
 	oldest := int64(runstore.Never)

@@ -177,6 +177,9 @@ func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 	}
 	if d.needsLook(t, c) {
 		d.makeReady(t, c)
+		if forced := t.Forced(runs[0].Place); beginsCell && (forced || d.quiet(t, c)) && !slices.ContainsFunc(c.hints, hint.isBlock) {
+			t.setReadyBytes(c, restlessBytes(t.Table, runs, forced))
+		}
 	} else {
 		d.setTimer(t, c)
 	}
@@ -215,8 +218,7 @@ func (d *Dispatcher) hintAtPair(t *table, c *cell, s *scan, run *seenRun) {
 
 // needsLook reports whether a cell may have a merge now that no hint leads to.
 func (d *Dispatcher) needsLook(t *table, c *cell) bool {
-	quiet := c.arrivedMs+int64(t.Spec().GetPolicy().GetQuietMs()) <= d.ageMs()
-	return quiet || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) || d.purgeDue(t, c)
+	return d.quiet(t, c) || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) || d.purgeDue(t, c)
 }
 
 // hasHintFor reports whether the cell's last hint is for the block of a size that holds a number.

@@ -14,7 +14,7 @@ func (d *Dispatcher) startSearch(t *table) {
 	}
 }
 
-// searchStep gives the next table that is being searched one step's looks. It leaves claims their own.
+// searchStep gives the next table that is being searched one step's looks.
 func (d *Dispatcher) searchStep() {
 	if len(d.searches) == 0 {
 		return
@@ -26,5 +26,4 @@ func (d *Dispatcher) searchStep() {
 	if _, found := d.nextInCells(t, t.format.lastClaimCuts); found {
 		t.enqueue()
 	}
-	d.misses = 0
 }
