@@ -17,15 +17,17 @@ import (
 const (
 	// The shards with work must grant this many jobs a second between them.
 	busyRate = 5000
+	// And their jobs must usually be shorter than this. Longer ones make slots scarce, which tables must share by time.
+	shortJob = 250 * time.Millisecond
 	// An offer of at most this many jobs goes before the backlogs.
 	fewJobs = 64
 )
 
 // steering is the door's state for that choice.
 type steering struct {
-	// The sum of the offers' rates, as of a time.
-	rate   uint32
-	rateAt time.Duration
+	// What the offers said, and when.
+	busy     bool
+	judgedAt time.Duration
 	// These rotate sessions among the nodes, and between a node's two shards.
 	nodeTurn, backlogTurn int
 	// The shards with few jobs take turns by their numbers, and leave one claim in four to the backlogs.
@@ -49,15 +51,17 @@ type nodeOffers struct {
 
 func (d *Door) leadersAreScarce() bool {
 	st := &d.steering
-	if st.rateAt != d.now || st.rate == 0 {
-		st.rate, st.rateAt = 0, d.now
+	if st.judgedAt != d.now {
+		var rate uint32
+		var longest int64
 		for _, l := range d.links {
 			for _, o := range l.offers {
-				st.rate += o.GetRate()
+				rate, longest = rate+o.GetRate(), max(longest, o.GetUsualJob())
 			}
 		}
+		st.busy, st.judgedAt = rate >= busyRate && longest < int64(shortJob), d.now
 	}
-	return d.crowded || st.rate >= busyRate
+	return d.crowded || st.busy
 }
 
 // steer picks the shard and the offer for a claim while the leaders are scarce. A session stays with a backlog for a turn.

@@ -33,9 +33,11 @@ func TestABusyDoorServesAnotherNodeOnlyIfThatFallsBehind(t *testing.T) {
 		"far slower":             {&wire.Offer{Jobs: 1000, Rate: 30_000}, &wire.Offer{Jobs: 1000, Rate: 9000}, 5},
 		"one job and no workers": {&wire.Offer{Jobs: 1000, Rate: 30_000}, &wire.Offer{Jobs: 1}, 5},
 		"slow, and keeping up":   {&wire.Offer{Jobs: 1000, Rate: 30_000}, &wire.Offer{Jobs: 1, Prompt: true}, 0},
+		"long jobs":              {&wire.Offer{Jobs: 1000, Rate: 30_000}, &wire.Offer{Jobs: 1000, Rate: 30_000, UsualJob: int64(time.Second)}, 5},
 		"not busy":               {&wire.Offer{Jobs: 1000, Rate: 2000}, &wire.Offer{Jobs: 1000, Rate: 2000}, 5},
 	} {
 		r := newRig(t, 2)
+		r.now++
 		r.offer(0, r.member, c.own)
 		r.offer(1, 2, c.other)
 		if turns := r.picks(10)[1]; turns != c.turns {
@@ -47,7 +49,7 @@ func TestABusyDoorServesAnotherNodeOnlyIfThatFallsBehind(t *testing.T) {
 func TestABusyDoorServesTheLongestBacklogAndEachOtherInTurn(t *testing.T) {
 	r, served := newRig(t, 4), map[uint32]int{}
 	for turn := range 3 {
-		r.now = time.Duration(turn) * shardTurn
+		r.now = time.Duration(1+turn) * shardTurn
 		for shard, jobs := range []uint32{1000, 9000, 1000, 1000} {
 			r.offer(uint32(shard), r.member, &wire.Offer{Jobs: jobs, Rate: busyRate})
 		}
@@ -66,6 +68,7 @@ func TestABusyDoorServesTheLongestBacklogAndEachOtherInTurn(t *testing.T) {
 
 func TestShardsWithFewJobsGoFirstButStarveNoBacklog(t *testing.T) {
 	r := newRig(t, 3)
+	r.now++
 	for shard, jobs := range []uint32{fewJobs, 9000, 1} {
 		r.offer(uint32(shard), r.member, &wire.Offer{Jobs: jobs, Rate: busyRate})
 	}
