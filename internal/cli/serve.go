@@ -48,6 +48,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 			return err
 		}
 	}
+	heap.UseHugePages()
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
 	defer procs.FitCoordinator()()
 	return server.Run(ctx, server.Config{

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package heap
+
+// UseHugePages does nothing on this system.
+func UseHugePages() {}
