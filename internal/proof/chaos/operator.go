@@ -264,7 +264,7 @@ func (r *run) retryQuarantined(ctx context.Context) error {
 
 // resumeDeleting is the runbook's last step after an override.
 func (r *run) resumeDeleting(ctx context.Context) error {
-	tables, err := r.operator.ListTables(ctx, r.plan.Name)
+	tables, err := r.operator.ListTables(ctx, "")
 	for _, t := range tables {
 		if t.GetDeletingPaused() {
 			err = errors.Join(err, r.alter(ctx, &tampv1.AlterTableRequest{Table: t.GetSpec().GetName(), DeletingPaused: new(false)}))

@@ -32,7 +32,8 @@ func (c *Checker) addOperation(at stamp, e *Admin) {
 	n := c.name(table)
 	n.operations = append(n.operations, op)
 	for _, input := range e.GetSubmit().GetInputs() {
-		n.submitted[c.cellKey(cellKey{input.GetPartition(), input.GetWindow()})] = true
+		in := c.cellKey(cellKey{input.GetPartition(), input.GetWindow()})
+		n.submitted[in] = min(cmp.Or(n.submitted[in], never), at.sent)
 	}
 	if alter.GetPolicy() != nil || len(e.GetImport().GetRuns()) > 0 {
 		n.replanned = min(n.replanned, at.sent)

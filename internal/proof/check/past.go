@@ -15,6 +15,9 @@ type cellPast struct {
 	// These hold the ingested runs in the order in which the cell numbers them; byVersion leaves open the order within
 	// a version. Each is nil if the history does not show that order.
 	byPosition, byVersion []*arrival
+	// Those orders hold for jobs that were granted before this time. A table's own planner may merge the newest run into
+	// one that is not next to it, and the cell then gives its number out again.
+	numberedUntil time.Duration
 	// dividedFrom is when the cell may first have had a run that no merge crosses: a full or a quarantined one.
 	dividedFrom time.Duration
 }
@@ -24,7 +27,7 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 	if in.past != nil {
 		return in.past
 	}
-	p := &cellPast{quiet: c.quietTimes(t, in), dividedFrom: t.name.replanned}
+	p := &cellPast{quiet: c.quietTimes(t, in), numberedUntil: cmp.Or(t.name.submitted[in.key], never), dividedFrom: t.name.replanned}
 	in.past = p
 	var bytes uint64
 	for _, a := range in.ingested {
@@ -50,8 +53,7 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 }
 
 // mayBeRenumbered reports whether an operator or a writer may have broken the count of a cell's ingests. A cell that
-// loses its newest runs gives their numbers out again, and imported runs get numbers by their size. A table's own
-// planner may merge the newest run into one that is not next to it, which loses it too.
+// loses its newest runs gives their numbers out again, and imported runs get numbers by their size.
 func (c *Checker) mayBeRenumbered(t *table, in *cell) bool {
 	hits := func(k *cut) bool {
 		if k.cells != nil {
@@ -60,7 +62,7 @@ func (c *Checker) mayBeRenumbered(t *table, in *cell) bool {
 		removed := c.object(k.request.GetRemove().GetPath()).file
 		return removed != nil && removed.cellOrDeclared() == in.key
 	}
-	return t.name.submitted[in.key] || slices.ContainsFunc(t.cuts, hits) ||
+	return slices.ContainsFunc(t.cuts, hits) ||
 		slices.ContainsFunc(t.swaps, func(s *swap) bool { return coversCell(s.cells, *in.key) }) ||
 		slices.ContainsFunc(in.ingested, func(a *arrival) bool { return len(a.files) > 0 && a.files[0].object.importer != nil })
 }

@@ -81,7 +81,7 @@ func (l *lease) mayLeaveDivider() bool {
 // advanceToBlockEnd moves m on to the last ingest before a job's grant that can have completed a block around its inputs.
 func (p *cellPast) advanceToBlockEnd(m *moment, l *lease) {
 	granted, fanIn := l.granted.received, int(l.table.spec.GetPolicy().GetFanIn())
-	if p.byVersion == nil || fanIn < 2 {
+	if p.byVersion == nil || granted > p.numberedUntil || fanIn < 2 {
 		p.ingests.advance(m, granted, nil)
 		return
 	}
@@ -101,7 +101,10 @@ func (p *cellPast) advanceToBlockEnd(m *moment, l *lease) {
 // fan-in divides its cell's ingests. Such a job never waits for quiet.
 func (p *cellPast) isFullBlock(l *lease) bool {
 	fanIn := int(l.table.spec.GetPolicy().GetFanIn())
-	if len(l.inputRuns) != fanIn || p.byPosition == nil || slices.ContainsFunc(l.inputs, func(f *file) bool { return f.maker.kind != ingest }) {
+	if p.byPosition == nil || l.granted.received > p.numberedUntil {
+		return false
+	}
+	if len(l.inputRuns) != fanIn || slices.ContainsFunc(l.inputs, func(f *file) bool { return f.maker.kind != ingest }) {
 		return false
 	}
 	older := sort.Search(len(p.byPosition), func(i int) bool { return p.byPosition[i].position >= l.inputRuns[0].position })

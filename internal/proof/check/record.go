@@ -19,8 +19,8 @@ type name struct {
 	// replanned is when a change of policy or an import was.
 	replanned  time.Duration
 	operations []operation
-	// submitted holds the cells in which an own planner has asked for a job.
-	submitted map[*cellKey]bool
+	// submitted has, by cell, when an own planner first asked for a job.
+	submitted map[*cellKey]time.Duration
 }
 
 type table struct {
@@ -258,7 +258,7 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 func (c *Checker) name(text string) *name {
 	n := c.names[text]
 	if n == nil {
-		n = &name{cancels: map[uint64]stamp{}, submitted: map[*cellKey]bool{}, altered: never, replanned: never}
+		n = &name{cancels: map[uint64]stamp{}, submitted: map[*cellKey]time.Duration{}, altered: never, replanned: never}
 		c.names[text] = n
 	}
 	return n

@@ -198,19 +198,21 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		longer := due + startBound + failoverAllowance*time.Duration(c.count(l, cause.sent, bound, Effect_EFFECT_FAILOVER))
 		bound, grown = longer, longer > bound
 	}
-	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) || l.table.dropSent < bound {
+	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
+	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
+		return
+	}
+	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) {
+		c.verified(kind + "s excused by an outage or overload")
 		return
 	}
 	// A worker that fails just as a job is granted hears of that late, or never. Its other jobs, and other workers', have no such excuse.
 	since := min(cause.sent+due-cause.received, due) - silence
 	swallowed := next == nil || next.attempt > l.attempt+1
 	if swallowed && c.during(l, since, bound, Effect_EFFECT_CLIENT) || next != nil && c.clientFailed(next.client, since, bound) {
+		c.verified(kind + "s excused by their worker's fault")
 		return
 	}
-	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) {
-		return
-	}
-	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
 	started, idle := never, stamp{received: due}
 	if next != nil {
 		started = next.granted.received
@@ -228,7 +230,9 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		if neighbour != nil {
 			c.verified("timely " + kind + "s beside a failing table")
 		}
-	} else if idle.received > bound {
+	} else if idle.received <= bound {
+		c.verified(kind + "s that waited for a slot")
+	} else {
 		if neighbour != nil && promise == 9 {
 			c.violateBound(13, "held up by another table", wait, by(cause, neighbour.stamp), "a job of %v started late while those of %v failed", l.table, neighbour.table)
 		}
