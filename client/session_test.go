@@ -72,6 +72,24 @@ func TestAClientIsPatientWithASilentNodeWhileTheNextIsSilentToo(t *testing.T) {
 	})
 }
 
+func TestAClientIsPatientWithANodeThatHasBeenSlow(t *testing.T) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		for _, stall := range []time.Duration{220 * time.Millisecond, 600 * time.Millisecond} {
+			commit := startCommit(t.Context(), c)
+			frame := cluster.Expect("commit")
+			frame.Node.Silent.Store(true)
+			time.Sleep(stall)
+			if c.Door() != "node0" {
+				t.Fatalf("the client left after a stall of %v", stall)
+			}
+			frame.Node.Silent.Store(false)
+			frame.Answer(scripted.Verdict(committed))
+			must(t, commit)
+			time.Sleep(60 * time.Millisecond)
+		}
+	})
+}
+
 func TestUnansweredDeclineSurvivesASecondFailover(t *testing.T) {
 	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		startNext(t.Context(), c)

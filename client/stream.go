@@ -25,8 +25,6 @@ const (
 	// silenceLimit is how long a node may say nothing. A killed node says nothing until the kernel has freed
 	// its memory, which can take a second, and moving on must fit in that second too.
 	silenceLimit = timing.ClientPatience
-	// Calls that are waiting leave a silent node sooner, if the next node answers a ping. When all nodes are slow, none does.
-	doubtLimit = timing.ClientDoubt
 	// On a slow link a large message looks like silence, so the limit doubles, up to this, while
 	// one node after another falls silent soon after it was reached.
 	maxSilenceLimit = 64 * time.Second
@@ -67,6 +65,7 @@ type route struct {
 	// failures counts streams in a row that did not serve for long.
 	failures     int
 	silenceLimit time.Duration
+	suspicion    suspicion
 }
 
 // run moves from node to node until the client is closed.
@@ -141,7 +140,7 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var age, silent, calm, doubted, unserved time.Duration
-	var nextAnswers <-chan struct{} // Set while this node is silent.
+	r.suspicion.reset()
 	for {
 		select {
 		case <-ctx.Done():
@@ -151,10 +150,10 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		yieldTick()
 		age, silent, calm = age+tick, silent+tick, calm+tick
 		if st.heard.Swap(false) {
-			silent, nextAnswers = 0, nil
+			silent = 0
 		}
-		if nextAnswers == nil && next != st.node && silent >= doubtLimit-2*tick && st.session.isOwed() {
-			nextAnswers = next.probe(ctx)
+		if next != st.node {
+			r.suspicion.tick(ctx, silent, st.session.isOwed(), next)
 		}
 		if age%pingInterval == 0 {
 			signal(st.ping)
@@ -178,27 +177,10 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		} else if calm >= calmSpell {
 			r.silenceLimit = silenceLimit
 		}
-		if r.givesUp(st.reached.Load(), len(nextAnswers) > 0, age, silent) {
+		if r.givesUp(st.reached.Load(), age, silent) {
 			st.end(errSilent)
 		}
 	}
-}
-
-// probe pings a node's door. The channel gets a value if the door answers promptly, and is serving.
-func (n *node) probe(ctx context.Context) <-chan struct{} {
-	answered := make(chan struct{}, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, pingInterval)
-		defer cancel()
-		rpc, err := n.Session(ctx)
-		if err != nil || rpc.Send(&tampv1.SessionRequest{Session: randomID()}) != nil {
-			return
-		}
-		if response, err := rpc.Recv(); err == nil && !response.GetElsewhere() {
-			signal(answered)
-		}
-	}()
-	return answered
 }
 
 // yieldTick makes a tick wait where goroutines that the network wakes do. A timer puts its goroutine ahead of
@@ -243,12 +225,12 @@ func signal(c chan<- struct{}) {
 }
 
 // givesUp reports whether a stream of this age has been silent for too long.
-func (r *route) givesUp(reached, nextAnswers bool, age, silent time.Duration) bool {
+func (r *route) givesUp(reached bool, age, silent time.Duration) bool {
 	if !reached {
 		return silent >= silenceLimit // Only a ping is in transit.
 	}
 	limit := r.silenceLimit
-	if nextAnswers && limit == silenceLimit {
+	if r.suspicion.confirmed() && limit == silenceLimit {
 		limit = doubtLimit
 	}
 	if silent < limit {
