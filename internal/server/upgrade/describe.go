@@ -25,6 +25,9 @@ func Describe(members []*tampv1.MemberStatus, shards []*tampv1.ShardStatus) stri
 	}
 	var waitingFor []string
 	for _, m := range members {
+		if level := m.GetStatus().GetKnownLevel(); level != 0 && level < stored {
+			return fmt.Sprintf("the release of %s knows only level %d, so the members at level %d refuse it; upgrade it", m.GetName(), level, stored)
+		}
 		if m.GetStatus().GetKnownLevel() < known {
 			waitingFor = append(waitingFor, m.GetName())
 		}

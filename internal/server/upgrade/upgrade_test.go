@@ -86,3 +86,10 @@ func TestOneOldMemberLeavesEveryFolderAsItIs(t *testing.T) {
 		t.Errorf("%v; folders at %v; %q", err, m.stored, m.describe())
 	}
 }
+
+func TestAMemberThatCameBackEmptyWithTheOldReleaseIsNamed(t *testing.T) {
+	m := &model{known: []uint32{2, 2, 1}, stored: []uint32{2, 2, 1}, inForce: []uint32{2, 2}}
+	if text := m.describe(); !strings.Contains(text, "n3 knows only level 1") {
+		t.Errorf("the status says %q", text)
+	}
+}
