@@ -105,6 +105,20 @@ func TestDeletedRowsGoWithinThePurgePeriodAndNotLongBefore(t *testing.T) {
 	}
 }
 
+// A purge leaves files that overlap as they are. The third run overlaps nothing in the first, but must stay above the second.
+func TestAPurgeMovesNoRunPastOneThatItOverlaps(t *testing.T) {
+	e := smallEngine(t)
+	e.put(slices.Concat(keysFrom(0, fileRows, 1), keysFrom(100, 20*fileRows, 1)), false)
+	e.put(keysFrom(4, 9, 1), false)
+	e.put(keysFrom(9, 3, 1), false)
+	e.put([]int{200}, true)
+	e.SetTime(22 * time.Hour)
+	e.finishAll()
+	if err := e.check(); err != nil || e.rewritten == 0 {
+		t.Fatalf("%d bytes were rewritten: %v", e.rewritten, err)
+	}
+}
+
 func TestACellWhoseKeysAreAllDeletedEmptiesByItself(t *testing.T) {
 	e := smallEngine(t)
 	e.put(keysFrom(0, 10*fullRows, 1), false)
