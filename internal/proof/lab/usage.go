@@ -167,7 +167,8 @@ func (b *bench) sample(ctx context.Context, over <-chan struct{}, began time.Tim
 			Files: total(all, liveFiles), GarbageFiles: total(all, garbageFiles),
 		}
 		series = append(series, p)
-		b.sayf("%d jobs so far; in this window, commit p99 is %.1f ms and the slowest %.1f; heap %d MiB", b.tally.jobs.Load(), p.CommitP99, p.CommitMax, p.LiveHeapMiB)
+		b.sayf("%d jobs so far; in this window, commit p99 is %.1f ms and the slowest %.1f; the slowest start %.0f ms; heap %d MiB",
+			b.tally.jobs.Load(), p.CommitP99, p.CommitMax, p.StartMax, p.LiveHeapMiB)
 	}
 	return series
 }
