@@ -13,6 +13,11 @@ import (
 // Address returns where a member is now. The node must have a genesis.
 func (n *Node) Address(member uint64) string { return n.member.Load().addresses.Address(member) }
 
+// AdvertisedAddress is Address without this node's own detours, such as proxies.
+func (n *Node) AdvertisedAddress(member uint64) string {
+	return n.member.Load().addresses.Advertised(member)
+}
+
 // openAddressBook keeps what it learns in the member file, so that members find each other even after all have moved.
 func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 	save := func() {

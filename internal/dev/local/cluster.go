@@ -74,7 +74,7 @@ func (c Credentials) Env() []string {
 	return []string{"AWS_ACCESS_KEY_ID=" + c.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.SecretKey}
 }
 
-// Cluster is a running local cluster. Only AddWorkers changes its fields.
+// Cluster is a running local cluster. Only AddWorkers and AddSpare change its fields.
 type Cluster struct {
 	Genesis *tampv1.Genesis
 	Dir     string
@@ -95,6 +95,7 @@ type Cluster struct {
 	executable string
 	held       []*os.File // The folder's lock, and the ports.
 	closed     atomic.Bool
+	spares     int
 
 	mu        sync.Mutex
 	processes []*Process
@@ -112,6 +113,19 @@ func (c *Cluster) AddWorkers(n int) error {
 		c.Workers = append(c.Workers, worker)
 	}
 	return nil
+}
+
+// AddSpare returns a coordinator that is not yet started, and is in no cluster. For MarkerDir, spares are counted after the nodes.
+func (c *Cluster) AddSpare() (*Process, error) {
+	index := len(c.Nodes) + c.spares
+	c.spares++
+	_ = os.Mkdir(c.MarkerDir(index), 0o700) // A node that finds no marker folder goes without a marker, and says so.
+	name := "spare" + strconv.Itoa(c.spares)
+	args := []string{"server", "--name", name, "--marker-dir", c.MarkerDir(index)}
+	if c.config.TLS {
+		args = append(args, "--secrets", c.secrets().Node())
+	}
+	return c.addListener(name, index+1, args) // The store's port comes before theirs.
 }
 
 // Spawn starts one more child with these arguments and the store's credentials. Close ends it.
@@ -222,7 +236,7 @@ func (c *Cluster) Close() error {
 	if c.Client != nil {
 		errs = append(errs, c.Client.Close())
 	}
-	for i := range c.Nodes {
+	for i := range len(c.Nodes) + c.spares {
 		errs = append(errs, os.RemoveAll(c.MarkerDir(i)))
 	}
 	if c.config.Dir == "" && c.Dir != "" {

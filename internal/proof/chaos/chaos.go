@@ -106,6 +106,7 @@ func newFolder(dir string) (string, error) {
 // record leaves a history, and the facts that go with it, in the run's folder.
 func (r *run) record(ctx context.Context) (err error) {
 	r.plan = newPlan(r.config)
+	r.plan.Proxied = !r.external()
 	r.facts = facts{Seed: r.seed, Rate: r.rate, FanIn: r.fanIn, External: r.external(), EpochUnixNs: time.Now().UnixNano()}
 	if r.history, err = newRecorder(&r.plan, "lab"); err != nil {
 		return err
@@ -240,6 +241,9 @@ func (r *run) load(ctx context.Context) error {
 	defer stop()
 	group.Go(func() error { return r.read(loading) })
 	tracks := r.tracks()
+	if r.resizes {
+		tracks = append(tracks, r.resize)
+	}
 	if r.nextRelease != "" {
 		tracks = append(tracks, r.rollUpgrade)
 	}

@@ -75,6 +75,18 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhileMembersComeAndGo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --duration 2s --rate 20 --tables 2 --shards 1 --lease 2s --crowd --resize --only kill-worker --safety-only --dir "+t.TempDir())
+	must(t, err)
+	if r.Checked["jobs"] == 0 || r.Checked["members added"] < 2 || r.Checked["members removed"] < 2 {
+		t.Errorf("it checked %v", r.Checked)
+	}
+}
+
 func TestACrowdNeedsNoStore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")

@@ -123,7 +123,7 @@ func (r *run) drillCredentials(ctx, loading context.Context) error {
 type revocation struct{ at time.Duration }
 
 func (r *run) keepAsking(ctx context.Context, login local.Login, address string, revoked *revocation) {
-	c, err := login.Dial(client.Config{Addresses: []string{address}})
+	c, err := login.Dial(client.Config{Addresses: []string{address}, FixedAddresses: true})
 	if err != nil {
 		r.note(check.Violation{Rule: "credential not loaded", Text: err.Error()})
 		return

@@ -35,6 +35,7 @@ type facts struct {
 	Snapshots                        uint64
 	BalancerMoves                    int
 	Upgrade                          upgradeDrill
+	Resizes                          resizeDrill
 	RestoredTables                   int
 	Findings                         []check.Violation
 	Holdups                          holdups
@@ -131,6 +132,8 @@ func judge(c config) (*report, error) {
 	r.Details = append(r.Details, seen.lateRevocations(f.Credentials, r.TimeBounds)...)
 	r.Checked["revocations"], r.Checked["denials"] = f.Credentials.Revocations, f.Credentials.Denials
 	r.Checked["refusals of the next level"], r.Checked["calls of the next level"] = f.Upgrade.Refused, f.Upgrade.Applied
+	r.Checked["members added"], r.Checked["members removed"] = f.Resizes.Added, f.Resizes.Removed
+	r.Checked["dead members removed"], r.Checked["faults while seats moved"] = f.Resizes.RemovedDead, f.Resizes.Faults
 	r.Checked["Python appends"], r.Checked["Python snapshots"] = f.Python.Appended, f.Python.Snapshots
 	maps.DeleteFunc(r.Checked, func(_ string, count int) bool { return count == 0 })
 	if r.TimeBounds {

@@ -64,7 +64,7 @@ func (v victim) overrideOne(ctx context.Context, survivors []string) error {
 			if shard.GetState() != tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
 				continue
 			}
-			if !slices.Equal(shard.GetWaitingFor(), []uint64{uint64(v.node + 1)}) {
+			if !slices.Equal(shard.GetWaitingFor(), []uint64{status.GetPlacement().Named(v.process.Name).GetId()}) {
 				return fmt.Errorf("%s waits for members %v in shard %d", survivors[i], shard.GetWaitingFor(), shard.GetShard())
 			}
 			waiting = survivors[i]

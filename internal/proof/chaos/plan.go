@@ -44,7 +44,9 @@ type plan struct {
 	// The load lasts from Began to Ended.
 	Began, Ended time.Duration
 
-	Addresses          []string
+	Addresses []string
+	// Proxied says that Addresses are those of links that faults can cut.
+	Proxied            bool
 	Store              *tampv1.Store
 	Lease, DeleteDelay time.Duration
 	Shards             uint32

@@ -36,10 +36,11 @@ func monotonic() time.Duration {
 
 // A recorder writes one process's part of the history. It is safe for concurrent use.
 type recorder struct {
-	client string
-	epoch  time.Duration
-	file   *os.File
-	out    *check.Writer
+	proxied bool
+	client  string
+	epoch   time.Duration
+	file    *os.File
+	out     *check.Writer
 	// login is that of its clients, unless they name another.
 	login local.Login
 }
@@ -49,7 +50,7 @@ func newRecorder(p *plan, name string) (*recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recorder{client: name, epoch: p.Epoch, file: file, out: check.NewWriter(file)}, nil
+	return &recorder{proxied: p.Proxied, client: name, epoch: p.Epoch, file: file, out: check.NewWriter(file)}, nil
 }
 
 func (h *recorder) now() int64 { return int64(monotonic() - h.epoch) }
@@ -74,7 +75,9 @@ func (h *recorder) connect(addresses []string) (*client.Client, error) {
 }
 
 func (h *recorder) connectAs(login local.Login, addresses []string, options ...grpc.DialOption) (*client.Client, error) {
-	return login.Dial(client.Config{Addresses: addresses, InOrder: true, Observe: h.observe, DialOptions: options})
+	// A client that learnt the members' own addresses would go round the cuts, or leave the one node that it is meant to ask.
+	fixed := h.proxied || len(addresses) == 1
+	return login.Dial(client.Config{Addresses: addresses, FixedAddresses: fixed, InOrder: true, Observe: h.observe, DialOptions: options})
 }
 
 func (h *recorder) observe(e client.Event) {

@@ -112,7 +112,7 @@ func (s *Service) memberFor(p *tampv1.Placement, address string, node *wire.Node
 // memberAt returns the member that is at an address now, or nil.
 func (s *Service) memberAt(p *tampv1.Placement, address string) *tampv1.Member {
 	for _, m := range p.Current() {
-		if s.node.Address(m.Id) == address {
+		if s.node.AdvertisedAddress(m.Id) == address {
 			return m
 		}
 	}
