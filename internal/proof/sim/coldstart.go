@@ -17,9 +17,13 @@ func (w *world) awaitColdStarts() {
 	}
 	// The pause begins with a shard's first entry, so it is timed from when every shard has a leader.
 	w.await(resumeWithin, func() string {
-		// A leader whose disk has stalled may not yet have logged that its start was cold.
+		// A leader that is new, or whose disk has stalled, may not yet have logged that its start was cold.
+		unsettled := func(g *group) bool {
+			leader := w.leaderOf(g)
+			return leader == nil || leader.status.Applied <= leader.electedAt
+		}
 		stalled := slices.ContainsFunc(w.nodes, func(n *node) bool { return w.now < n.stalledUntil+500*ms })
-		if stalled || slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
+		if stalled || slices.ContainsFunc(w.groups, unsettled) {
 			return "a shard lacks a leader"
 		}
 		return ""
