@@ -3,6 +3,7 @@
 import itertools
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pyarrow as pa
@@ -11,6 +12,9 @@ import pyarrow.dataset as ds
 from ._columns import holds
 from ._newest import without_overwritten
 from ._options import Options
+from ._seek import LEAST_BYTES, narrowed
+
+_FILES_AT_ONCE = 8
 
 
 def files_dataset(
@@ -18,17 +22,30 @@ def files_dataset(
     options: Options,
     schema: pa.Schema,
     filesystem: "pa.fs.FileSystem",
+    keys: ds.Expression | None,
 ) -> ds.Dataset:
-    """Takes each cell's runs, oldest first, with each file's path and size."""
+    """Takes each cell's runs, oldest first, with each file's path and size. keys chooses a range of the sort order."""
     parquet = ds.ParquetFileFormat(
         ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
         ds.ParquetFragmentScanOptions(page_checksum_verification=True),
     )
+    # Bounds that leave NaNs out cannot say where a range of floats ends.
+    seeks = keys is not None and not any(pa.types.is_floating(schema.field(name).type) for name in options.sort_by)
+
+    def parts_of(path: str, size: int) -> list[ds.ParquetFileFragment]:
+        file = parquet.make_fragment(path, filesystem, file_size=size)
+        return narrowed(file, options.sort_by[0], keys, schema) if seeks and size >= LEAST_BYTES else [file]
+
+    cells = list(cells)
+    files = [file for cell in cells for run in cell for file in run]
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+        parts = iter(list((pool.map if seeks else map)(lambda file: parts_of(*file), files)))
     fragments: list[ds.Fragment] = []
     for cell in cells:
-        runs = [[parquet.make_fragment(path, filesystem, file_size=size) for path, size in run] for run in cell]
+        runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
-    return _Dataset(fragments, schema, parquet, filesystem)
+    dataset = _Dataset(fragments, schema, parquet, filesystem)
+    return dataset if keys is None else dataset.filter(keys)
 
 
 class _Dataset(ds.FileSystemDataset):  # type: ignore[misc]

@@ -18,7 +18,7 @@ def without_overwritten(
 ) -> Iterator[ds.ParquetFileFragment]:
     """Takes a cell's runs, oldest first. A row group that has an overwritten row is replaced by a copy in memory."""
     files = list(itertools.chain(*runs))
-    if len(runs) == 1:
+    if sum(map(bool, runs)) <= 1:
         yield from files
         return
     names = [*options.sort_by, *filter(None, [options.version])]
@@ -33,7 +33,7 @@ def without_overwritten(
             if mask.false_count == 0:
                 whole.append(group.id)
             elif mask.true_count:
-                yield _copy(file.subset(row_group_ids=[group.id]), mask)
+                yield in_memory(file.subset(row_group_ids=[group.id]).to_table().filter(mask), file.format)
         if whole:
             yield file.subset(row_group_ids=whole)
 
@@ -42,7 +42,8 @@ def _positions(count: int) -> pa.Array:
     return pc.indices_nonzero(pa.repeat(True, count))
 
 
-def _copy(group: ds.ParquetFileFragment, mask: pa.Array) -> ds.ParquetFileFragment:
+def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+    """A dataset of files can hold rows only as another file."""
     sink = pa.BufferOutputStream()
-    pq.write_table(group.to_table().filter(mask), sink, compression="lz4", write_statistics=False)
-    return group.format.make_fragment(sink.getvalue())
+    pq.write_table(rows, sink, compression="lz4", write_statistics=False)
+    return parquet.make_fragment(sink.getvalue())

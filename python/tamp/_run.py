@@ -94,7 +94,12 @@ class SortedRows:
         while end < count:
             start, sink = end, pa.BufferOutputStream()
             with pq.ParquetWriter(
-                sink, self._rows.schema, compression="zstd", write_page_checksum=True, write_statistics=bounded
+                sink,
+                self._rows.schema,
+                compression="zstd",
+                write_page_checksum=True,
+                write_page_index=True,
+                write_statistics=bounded,
             ) as writer:
                 while end == start or (end < count and sink.tell() < target_bytes):
                     group, end = end, min(end + step, count)

@@ -81,8 +81,7 @@ class Snapshot:
             [[(file.path, file.bytes) for file in run] for _, run in groupby(cell, lambda file: file.position)]
             for _, cell in groupby(self.files, lambda file: (file.partition, file.window))
         )
-        dataset = files_dataset(cells, self._options, schema, self.filesystem)
-        return dataset if self._rows is None else dataset.filter(self._rows)
+        return files_dataset(cells, self._options, schema, self.filesystem, self._rows)
 
     def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
         """Makes the table a view in the connection, by default a new one that downloads no extension."""

@@ -1,0 +1,98 @@
+"""Reads and writes Thrift's compact protocol, as far as Parquet's metadata uses it.
+
+A struct is a dict from each field's number to its type and value, so that what is read can be written back unchanged.
+A list is the type of its elements and the elements.
+"""
+
+from typing import Any
+
+Struct = dict[int, tuple[int, Any]]
+
+TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST = range(1, 10)
+STRUCT = 12
+# A list of this many elements or more gives its length in a number of its own.
+_LONG_LIST = 15
+
+
+class Reader:
+    """Raises IndexError or ValueError for bytes that do not decode."""
+
+    def __init__(self, data: bytes, at: int = 0) -> None:
+        self._data = data
+        self.at = at
+
+    def struct(self) -> Struct:
+        fields: Struct = {}
+        number = 0
+        while header := self._byte():
+            step, kind = header >> 4, header & 15
+            number = number + step if step else self._integer()
+            # A boolean field's value is its type.
+            fields[number] = kind, None if kind in (TRUE, FALSE) else self._value(kind)
+        return fields
+
+    def _value(self, kind: int) -> Any:
+        if kind in (I16, I32, I64):
+            return self._integer()
+        if kind in (TRUE, FALSE, BYTE):
+            return self._byte()
+        if kind in (BINARY, DOUBLE):
+            length = self._varint() if kind == BINARY else 8
+            self.at += length
+            return self._data[self.at - length : self.at]
+        if kind == LIST:
+            count, element = divmod(self._byte(), 16)
+            return element, [self._value(element) for _ in range(self._varint() if count == _LONG_LIST else count)]
+        if kind == STRUCT:
+            return self.struct()
+        raise ValueError(f"Parquet uses no Thrift type {kind}")
+
+    def _byte(self) -> int:
+        self.at += 1
+        return self._data[self.at - 1]
+
+    def _varint(self) -> int:
+        value = 0
+        for shift in range(0, 70, 7):
+            byte = self._byte()
+            value |= (byte & 127) << shift
+            if byte < 128:
+                return value
+        raise ValueError("a number has over 64 bits")
+
+    def _integer(self) -> int:
+        zigzag = self._varint()
+        return (zigzag >> 1) ^ -(zigzag & 1)
+
+
+def encode(fields: Struct) -> bytes:
+    out, last = bytearray(), 0
+    for number, (kind, value) in sorted(fields.items()):
+        out += bytes([(number - last) << 4 | kind]) if number - last < 16 else bytes([kind]) + _encode(I16, number)
+        if kind not in (TRUE, FALSE):
+            out += _encode(kind, value)
+        last = number
+    return bytes(out) + b"\0"
+
+
+def _encode(kind: int, value: Any) -> bytes:
+    if kind in (I16, I32, I64):
+        return _varint((value << 1) ^ (value >> 63))
+    if kind in (TRUE, FALSE, BYTE):
+        return bytes([value])
+    if kind in (BINARY, DOUBLE):
+        return (_varint(len(value)) if kind == BINARY else b"") + bytes(value)
+    if kind == LIST:
+        element, items = value
+        header = bytes([min(len(items), _LONG_LIST) << 4 | element])
+        length = _varint(len(items)) if len(items) >= _LONG_LIST else b""
+        return header + length + b"".join(_encode(element, item) for item in items)
+    return encode(value)
+
+
+def _varint(value: int) -> bytes:
+    out = bytearray()
+    while value >= 128:
+        out.append(value & 127 | 128)
+        value >>= 7
+    return bytes([*out, value])
