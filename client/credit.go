@@ -169,6 +169,7 @@ func (c *credit) answered(answer *tampv1.Answer, from *origin, askedAt time.Dura
 	default:
 		c.asking = false
 		first, tokens := granted.GetToken().GetCounter()+1, uint64(granted.GetBlockTokens())
+		c.size = max(min(c.size, tokens), minBlockTokens) // A node that rations tokens cuts blocks down.
 		until := askedAt + usableLeases*time.Duration(granted.GetDurationMs())*time.Millisecond
 		if from == c.origin && granted.GetToken().GetIncarnation() == from.incarnation && c.client.now() < until {
 			c.blocks, c.left, c.window = append(c.blocks, block{first, first + tokens, until}), c.left+tokens, 0

@@ -74,7 +74,7 @@ func TestAClientIsPatientWithASilentNodeWhileTheNextIsSilentToo(t *testing.T) {
 
 func TestAClientIsPatientWithANodeThatHasBeenSlow(t *testing.T) {
 	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
-		for _, stall := range []time.Duration{220 * time.Millisecond, 600 * time.Millisecond} {
+		for _, stall := range []time.Duration{220 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond} {
 			commit := startCommit(t.Context(), c)
 			frame := cluster.Expect("commit")
 			frame.Node.Silent.Store(true)

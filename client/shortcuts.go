@@ -28,6 +28,8 @@ type router struct {
 	client    *Client
 	routes    [maxShards]atomic.Pointer[session]
 	busyUntil time.Duration
+	// ingests is set by the first commit of one. A worker's results take no shortcut, so it needs none.
+	ingests atomic.Bool
 
 	mu        sync.Mutex
 	shortcuts []*session // One for each node that has been in use.
@@ -66,6 +68,9 @@ type shortcut struct {
 
 // sessionOf returns the session for the commits of a shard.
 func (r *router) sessionOf(shard uint32) *session {
+	if !r.ingests.Load() {
+		r.ingests.Store(true)
+	}
 	if s := r.routes[shard%maxShards].Load(); s != nil {
 		return s
 	}
@@ -82,7 +87,7 @@ func (r *router) update(now time.Duration) {
 		_, calls := s.state()
 		inFlight += calls
 	}
-	if inFlight >= shortcutCalls*len(nodes) {
+	if r.ingests.Load() && inFlight >= shortcutCalls*len(nodes) {
 		r.busyUntil = now + shortcutLinger
 	}
 	var routes [maxShards]*session

@@ -230,8 +230,8 @@ func (r *route) givesUp(reached bool, age, silent time.Duration) bool {
 		return silent >= silenceLimit // Only a ping is in transit.
 	}
 	limit := r.silenceLimit
-	if r.suspicion.confirmed() && limit == silenceLimit {
-		limit = doubtLimit
+	if limit == silenceLimit {
+		limit = r.suspicion.limit()
 	}
 	if silent < limit {
 		return false

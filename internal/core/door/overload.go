@@ -25,6 +25,9 @@ const (
 	rationFor        = 2 * time.Second
 	// However few commits were answered, this many tokens are given between two sweeps.
 	leastRation = 64
+	mostRation  = 1 << 30
+	// A block is not cut below this, since it costs the leader a command too.
+	leastBlock = 8
 	// A session's further requests are refused, so that they leave room in its stream for its results.
 	maxHeldCalls    = 1024
 	overloadRetryMs = 100
@@ -32,6 +35,7 @@ const (
 
 // rationing is what the door remembers of an overload.
 type rationing struct {
+	size int // The tokens to give between two sweeps.
 	// Both count since the last sweep.
 	tokensLeft, answered int
 	// turns has each session with held calls once, the next to be served first.
@@ -59,19 +63,26 @@ func (d *Door) overloaded() bool {
 	return commands >= overloadCommands
 }
 
-// ration is called at each sweep. The ration shrinks while the door is overloaded, and otherwise grows.
+// ration is called at each sweep. The ration shrinks while the door is overloaded, and otherwise grows. Rationing
+// lasts for as long as callers want more than the ration, or all that they had saved up would come in at once.
 func (d *Door) ration() {
 	r := &d.rationing
-	r.tokensLeft = r.answered * 5 / 4
-	if d.overloaded() {
-		r.tokensLeft = r.answered / 2
-		for _, l := range d.links {
-			if l.starved(d.now) {
-				l.rationedUntil = d.now + rationFor
-			}
+	overloaded := d.overloaded()
+	switch {
+	case overloaded:
+		r.size = r.answered / 2
+	case r.held > 0 && !slices.ContainsFunc(d.links, func(l *link) bool { return l.starved(d.now) }):
+		r.size = max(r.size, r.answered) * 5 / 4
+	default:
+		r.size = r.answered * 5 / 4
+	}
+	for _, l := range d.links {
+		if overloaded && l.starved(d.now) || r.held > 0 && d.now < l.rationedUntil {
+			l.rationedUntil = d.now + rationFor
 		}
 	}
-	r.tokensLeft, r.answered = max(r.tokensLeft, leastRation), 0
+	r.size = min(max(r.size, leastRation), mostRation)
+	r.tokensLeft, r.answered = r.size, 0
 	d.releaseHeld()
 }
 
@@ -127,6 +138,6 @@ func (r *rationing) spend(block *tampv1.TakeBlockRequest) {
 		r.tokensLeft--
 		return
 	}
-	block.Count = min(block.GetCount(), uint32(max(r.tokensLeft/r.held, 1)))
-	r.tokensLeft -= int(block.GetCount())
+	block.Count = min(block.GetCount(), uint32(max(r.tokensLeft/r.held, leastBlock)))
+	r.tokensLeft = max(r.tokensLeft-int(block.GetCount()), 0)
 }

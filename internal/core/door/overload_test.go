@@ -54,7 +54,7 @@ func (r *rig) takeBlocks() (blocks []*tampv1.TakeBlockRequest) {
 func TestARationGoesToSessionsInTurnAndToEachOnesCallsInOrder(t *testing.T) {
 	r := newRig(t, 1)
 	r.report(0, 1, 0)
-	r.links[0].rationedUntil = rationFor
+	r.links[0].rationedUntil = sweepEvery * 3 / 2
 	begin := func(table string) *tampv1.Call {
 		return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}
 	}
@@ -70,15 +70,18 @@ func TestARationGoesToSessionsInTurnAndToEachOnesCallsInOrder(t *testing.T) {
 	r.expect(0)
 
 	r.wait(sweepEvery * 3 / 2)
+	const firstCalls = leastRation - leastBlock + 1
 	var order []string
-	for _, s := range r.expect(leastRation)[:5] {
+	for _, s := range r.expect(firstCalls)[:5] {
 		order = append(order, s.command.TableName())
 	}
 	if want := []string{"crowd-0", "", "lone", "crowd-1", "crowd-2"}; !slices.Equal(order, want) {
 		t.Errorf("the first ration went to %q, want %q", order, want)
 	}
-	r.wait(rationFor)
-	r.expect(maxHeldCalls + 2 - leastRation)
+	r.wait(sweepEvery)
+	r.expect(leastRation * 5 / 4)
+	r.wait(2 * rationFor)
+	r.expect(maxHeldCalls + 2 - firstCalls - leastRation*5/4)
 	if active, held, delayed := r.Rationing(); active || held != 0 || delayed != maxHeldCalls+3 {
 		t.Errorf("afterwards the door says %v, %d held and %d delayed", active, held, delayed)
 	}
