@@ -1,16 +1,13 @@
 package dispatch
 
 import (
-	"container/list"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 )
-
-// A purge that is due, and waits for a job to end, is also tried again after this.
-const retryPurgeMs = 60_000
 
 // A cell is what the leader knows of one cell that may have a merge, now or later. A cell at rest has none.
 type cell struct {
@@ -21,13 +18,17 @@ type cell struct {
 	// No tombstone that needs a purge is older than this.
 	tombstoneMs int64
 
-	hints []hint // Oldest first.
+	// The position of the first run of the block that is filling, or 0 if that is not known.
+	blockStart catalog.Position
+
+	hints     []hint  // Oldest first.
+	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
 	spaceUntried, quietUntried bool
 	bytesSinceSpace            uint64
 
 	// It is ready while it has a place in its table's turns.
-	turn                 *list.Element
+	links                [listKinds]links
 	since                time.Duration
 	depthSlot, timerSlot int
 	// The size of the merge that time or an operator has made possible, if that is known.
@@ -39,6 +40,8 @@ type cell struct {
 type hint struct {
 	position catalog.Position
 	number   uint64
+	// The position of the block's first run, if the hint is for a block that has just filled and that is known.
+	blockStart catalog.Position
 	// The smallest block to look at.
 	size uint64
 	// What the block holds, if the hint is for a block that has just filled.
@@ -87,30 +90,21 @@ func (t *table) count(n workload) {
 // filled a block, and the one with the most hints.
 type cells struct {
 	known   map[catalog.Cell]*cell
-	turns   *list.List
+	turns   cellList
 	latest  []*cell            // It may also hold cells that are no longer ready.
 	deepest indexedHeap[*cell] // Only those with several hints.
-	timers  indexedHeap[*cell]
+	timers  cellTimers
+	// The last cell's partition, which the next usually shares.
+	label string
 }
 
 func newCells() cells {
 	return cells{
-		known: map[catalog.Cell]*cell{}, turns: list.New(),
+		known: map[catalog.Cell]*cell{}, timers: newCellTimers(),
 		deepest: indexedHeap[*cell]{
 			less: func(a, b *cell) bool { return len(a.hints) > len(b.hints) },
 			slot: func(c *cell) *int { return &c.depthSlot },
 		},
-		timers: indexedHeap[*cell]{
-			less: func(a, b *cell) bool { return a.wakesMs < b.wakesMs },
-			slot: func(c *cell) *int { return &c.timerSlot },
-		},
-	}
-}
-
-func newTableTimers() indexedHeap[*table] {
-	return indexedHeap[*table]{
-		less: func(a, b *table) bool { return a.timers.top().wakesMs < b.timers.top().wakesMs },
-		slot: func(t *table) *int { return &t.timerSlot },
 	}
 }
 
@@ -123,7 +117,11 @@ func (d *Dispatcher) quiet(t *table, c *cell) bool {
 }
 
 func (t *table) addCell(key catalog.Cell) *cell {
-	c := &cell{Cell: key.Detached(), tombstoneMs: runstore.Never}
+	if key.Partition != t.label {
+		t.label = strings.Clone(key.Partition)
+	}
+	c := &cell{Cell: catalog.Cell{Partition: t.label, Window: key.Window}, tombstoneMs: runstore.Never}
+	c.hints = c.firstHint[:0]
 	t.known[c.Cell] = c
 	return c
 }
@@ -157,7 +155,8 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
 	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) {
-		if c.quietUntried = true; tombstones {
+		c.quietUntried = true
+		if tombstones {
 			c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
 		}
 		d.setTimer(t, c)
@@ -168,9 +167,14 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 		c.spaceUntried = true
 		d.makeReady(t, c)
 	}
-	if fanIn := uint64(policy.GetFanIn()); c.nextNumber%fanIn == 0 {
+	fanIn := uint64(policy.GetFanIn())
+	if facts.First%fanIn == 0 {
+		c.blockStart = at.Position
+	}
+	if c.nextNumber%fanIn == 0 {
 		// The block's other runs are taken to be like its last, which spares reading them.
-		d.addHint(t, c, hint{position: at.Position, number: facts.First, size: fanIn, bytes: bytes * fanIn})
+		d.addHint(t, c, hint{position: at.Position, number: facts.First, blockStart: c.blockStart, size: fanIn, bytes: bytes * fanIn})
+		c.blockStart = 0
 		t.noteLatest(c)
 	}
 	if pressed(of) {
@@ -258,8 +262,9 @@ func (t *table) dropHint(c *cell) {
 }
 
 func (d *Dispatcher) makeReady(t *table, c *cell) {
-	if c.turn == nil {
-		c.turn, c.since = t.turns.PushBack(c), d.now
+	if !t.turns.has(c) {
+		t.turns.pushBack(c)
+		c.since = d.now
 		t.count(workload{readyCells: 1})
 	}
 	t.enqueue()
@@ -277,9 +282,8 @@ func (t *table) makeUnready(c *cell) {
 	for len(c.hints) > 0 {
 		t.dropHint(c)
 	}
-	if c.turn != nil {
-		t.turns.Remove(c.turn)
-		c.turn = nil
+	if t.turns.has(c) {
+		t.turns.remove(c)
 		t.count(workload{readyCells: -1})
 	}
 }
@@ -294,7 +298,7 @@ func (t *table) noteLatest(c *cell) {
 
 // served sends a cell to the back of the turns.
 func (t *table) served(c *cell) {
-	t.turns.MoveToBack(c.turn)
+	t.turns.pushBack(c)
 	t.setReadyBytes(c, 0)
 }
 
@@ -306,12 +310,12 @@ func (t *table) cellInTurn() *cell {
 	switch turn := t.grants % 4; {
 	case (turn == 1 || t.searching) && len(t.latest) > 0:
 		return t.latest[len(t.latest)-1]
-	case t.turns.Len() == 0 || t.searching:
+	case t.turns.len == 0 || t.searching:
 		return nil
 	case turn == 2 && t.deepest.Len() > 0:
 		return t.deepest.top()
 	}
-	return t.turns.Front().Value.(*cell)
+	return t.turns.front
 }
 
 // nextInCells finds the table's next new merge, and puts the cells that have none to rest.
@@ -319,11 +323,7 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 	for d.misses < maxMisses {
 		c := t.cellInTurn()
 		if c == nil && pressed(t.Table) && !t.searching {
-			// Writers wait, so no merge should.
-			if i := slices.IndexFunc(t.timers.items, func(c *cell) bool { return c.quietUntried }); i >= 0 {
-				c = t.timers.items[i]
-				d.makeReady(t, c)
-			}
+			c = d.hurryCell(t)
 		}
 		if c == nil {
 			return choice{}, false
@@ -334,6 +334,17 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 	}
 	d.startSearch(t)
 	return choice{}, false
+}
+
+// hurryCell makes a cell ready that only waits for quiet, and returns it or nil. Writers wait, so no merge should.
+func (d *Dispatcher) hurryCell(t *table) *cell {
+	for c := range t.timers.all {
+		if c.quietUntried {
+			d.makeReady(t, c)
+			return c
+		}
+	}
+	return nil
 }
 
 // lookAt returns a ready cell's next merge. If it has none, the cell is put to rest.
@@ -354,66 +365,8 @@ func (d *Dispatcher) lookAt(t *table, c *cell, cuts bool) (choice, bool) {
 	return choice{}, false
 }
 
-// setTimer has a cell wake when time alone may next give it a merge. If that is never, a cell that is not ready is forgotten.
-func (d *Dispatcher) setTimer(t *table, c *cell) {
-	policy := t.Spec().GetPolicy()
-	c.wakesMs = runstore.Never
-	if c.tombstoneMs != runstore.Never {
-		c.wakesMs = purgeDueMs(policy, c.tombstoneMs)
-		if now := d.ageMs(); c.wakesMs <= now {
-			c.wakesMs = now + min(retryPurgeMs, max(1, purgePeriodMs(policy)/100))
-		}
-	}
-	if c.quietUntried {
-		c.wakesMs = min(c.wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
-	}
-	if c.wakesMs != runstore.Never {
-		wasFirst := c.timerSlot == 1
-		t.timers.set(c)
-		if wasFirst || c.timerSlot == 1 {
-			d.timers.set(t)
-		}
-	} else if c.turn == nil {
-		d.forget(t, c)
-	}
-}
-
-func (d *Dispatcher) stopTimer(t *table, c *cell) {
-	switch {
-	case c.timerSlot == 0:
-	case t.timers.Len() == 1:
-		d.timers.remove(t)
-		t.timers.remove(c)
-	case c.timerSlot == 1:
-		t.timers.remove(c)
-		d.timers.set(t)
-	default:
-		t.timers.remove(c)
-	}
-}
-
 func (d *Dispatcher) forget(t *table, c *cell) {
 	t.makeUnready(c)
 	d.stopTimer(t, c)
 	delete(t.known, c.Cell)
-}
-
-func (d *Dispatcher) timerDue() bool {
-	t := d.timers.top()
-	return t != nil && t.timers.top().wakesMs <= d.ageMs()
-}
-
-// wakeCells looks at the cells whose timers have ended. Only those that have a merge stay ready.
-func (d *Dispatcher) wakeCells() {
-	for n := 0; n < maxMisses/2 && d.timerDue(); n++ {
-		t := d.timers.top()
-		c := t.timers.top()
-		d.stopTimer(t, c)
-		d.makeReady(t, c)
-		if len(c.hints) == 0 {
-			if found, ok := d.lookAt(t, c, t.format.lastClaimCuts); ok {
-				t.setReadyBytes(c, found.bytes())
-			}
-		}
-	}
 }

@@ -76,7 +76,7 @@ func (d *Dispatcher) noteCutter(f *format) {
 		return
 	}
 	t.enqueue()
-	for n, before := 0, t.turns.Len(); n < maxMisses && len(t.asideCells) > 0 && t.turns.Len() == before; n++ {
+	for n, before := 0, t.turns.len; n < maxMisses && len(t.asideCells) > 0 && t.turns.len == before; n++ {
 		c := t.asideCells[0]
 		t.asideCells = t.asideCells[1:]
 		delete(t.isAside, c)

@@ -31,6 +31,8 @@ const (
 	maxPassed = 1024
 	// Doors steer by an offer's rate, so it must span a few of the turns that they give to each shard.
 	rateMemory = 100 * time.Millisecond
+	// Grants flow if there have been this many within that time.
+	flowingGrants = 8
 	// A format is prompt once no job that was next in turn has waited this long, for as long again.
 	promptWait = 250 * time.Millisecond
 	// An idle shard logs the age clock this often while anything waits for it. A restart of every replica loses at most this.
@@ -56,14 +58,15 @@ type plans struct {
 	leading     bool
 	loggedAgeMs int64
 
-	tables   map[catalog.TableID]*table
-	formats  []*format // By name.
-	turn     int       // Rotates among the formats of a poll.
-	timers   indexedHeap[*table]
-	scans    []*scan
-	searches []*table
-	retries  retries
-	failures failures
+	tables     map[catalog.TableID]*table
+	formats    []*format // By name.
+	turn       int       // Rotates among the formats of a poll.
+	timers     indexedHeap[*table]
+	cellTimers int
+	scans      []*scan
+	searches   []*table
+	retries    retries
+	failures   failures
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
@@ -105,6 +108,7 @@ type table struct {
 	tentative catalog.Positions
 	unsettled int // Its share of its format's tentative grants.
 	timerSlot int
+	wakesMs   int64
 	searching bool   // See search.go.
 	fanIn     uint32 // That of its cells' hints.
 	// How many jobs it has been given, which decides where it looks for the next.
@@ -176,7 +180,7 @@ func (d *Dispatcher) ageMs() int64 {
 
 // AgeDue reports whether an entry should be logged only to carry the age clock.
 func (d *Dispatcher) AgeDue() bool {
-	return d.timers.Len() > 0 && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
+	return d.cellTimers > 0 && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
 }
 
 // StampAge sets the age clock of an entry that is about to be logged.
@@ -207,10 +211,9 @@ func (d *Dispatcher) findFormat(name string) (int, bool) {
 // which case it should be asked again after SetTime.
 func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 	for _, f := range d.formats {
-		c, ok := d.next(f, taker{cuts: true})
-		f.offered = ok
-		if ok {
-			t := c.table
+		t := d.tableOnOffer(f)
+		f.offered = t != nil
+		if t != nil {
 			offers = append(offers, &wire.Offer{
 				Format: f.name, Jobs: uint32(min(max(1, f.ready.chances()+f.tentative), 1<<30)),
 				Rate: uint32(f.recent / rateMemory.Seconds()), Prompt: d.now >= f.behindUntil,
@@ -224,6 +227,21 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 		}
 	}
 	return offers, d.looking()
+}
+
+// tableOnOffer returns the table whose job would start next, or nil. While grants flow and blocks wait, there is no
+// need to look: that would be done again for the claim, and an offer that proves empty costs only that claim.
+func (d *Dispatcher) tableOnOffer(f *format) *table {
+	if t := f.queue.next(""); t != nil && t.ready.blocks > 0 && f.recent >= flowingGrants {
+		if first := t.turns.front; d.now-first.since > promptWait {
+			f.behindUntil = d.now + promptWait
+		}
+		return t
+	}
+	if c, ok := d.next(f, taker{cuts: true}); ok {
+		return c.table
+	}
+	return nil
 }
 
 // looking reports whether there may be jobs that the dispatcher has not had the time to find.

@@ -103,9 +103,14 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 	var quiet, purge *cell
 	var quietRuns int
 	policy := t.Spec().GetPolicy()
-	for _, c := range t.timers.items[:min(t.timers.Len(), maxExplained/widest(policy))] {
+	left := maxExplained / widest(policy)
+	for c := range t.timers.all {
+		if left == 0 {
+			break
+		}
+		left--
 		p := picker{Dispatcher: d, table: t, cell: c, cuts: !t.isAside[c.Cell]}
-		if c.turn != nil {
+		if t.turns.has(c) {
 			continue // It waits for a slot, and not for time.
 		}
 		if c.quietUntried && (quiet == nil || c.arrivedMs < quiet.arrivedMs) {

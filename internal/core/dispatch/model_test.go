@@ -141,7 +141,7 @@ func (m *modelRun) settle() {
 	}
 	m.mustBeSound()
 	info, stored := m.table().Info(), 0
-	if info.GetJobs() > 0 || info.GetBacklogRuns() > 0 || len(m.catalog.Merges()) > 0 || m.timers.Len() > 0 || len(m.Dispatcher.table(m.table()).known) > 0 {
+	if info.GetJobs() > 0 || info.GetBacklogRuns() > 0 || len(m.catalog.Merges()) > 0 || m.cellTimers != 0 || len(m.Dispatcher.table(m.table()).known) > 0 {
 		m.Fatalf("the table is not at rest: %v", info)
 	}
 	for _, run := range m.list() {

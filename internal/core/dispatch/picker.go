@@ -119,7 +119,11 @@ func (p *picker) afterMerging(r *seenRun) (files, packedBytes uint64) {
 
 // look reads the runs around a position. They last until the next look.
 func (p *picker) look(position catalog.Position, margin int) []seenRun {
-	p.runs = p.table.Around(catalog.Place{Cell: p.cell.Cell, Position: position}.Span(), margin, p.runs)
+	return p.lookAround(position, position, margin)
+}
+
+func (p *picker) lookAround(first, last catalog.Position, margin int) []seenRun {
+	p.runs = p.table.Around(catalog.Span{Cell: p.cell.Cell, First: first, Last: last}, margin, p.runs)
 	p.view = p.view[:0]
 	for i := range p.runs {
 		p.view = append(p.view, p.see(&p.runs[i]))
@@ -249,6 +253,16 @@ func (p *picker) space() []seenRun {
 // is all of a smallest block, which holds up every larger one.
 func (p *picker) tiers(h hint) (runs []seenRun, all bool) {
 	fanIn := uint64(p.policy().GetFanIn())
+	if h.blockStart != 0 {
+		// Most merges are of a block that has just filled. Reading only its own runs is half the work.
+		from := h.number / fanIn * fanIn
+		block := p.lookAround(h.blockStart, h.position, 0)
+		if len(block) == int(fanIn) && block[0].First == from && !slices.ContainsFunc(block, func(r seenRun) bool { return r.held || r.divides }) {
+			if runs := p.trim(block); runs != nil {
+				return runs, true
+			}
+		}
+	}
 	var view []seenRun
 	margin := 0
 	for size := h.size; (h.number/size+1)*size <= p.cell.nextNumber; size *= fanIn {

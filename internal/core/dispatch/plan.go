@@ -85,8 +85,8 @@ func (d *Dispatcher) longestWait(t *table, barred jobKind) time.Duration {
 	if w := d.dueJob(t, barred); w != nil {
 		since = w.since
 	}
-	if first := t.turns.Front(); first != nil {
-		since = min(since, first.Value.(*cell).since)
+	if first := t.turns.front; first != nil {
+		since = min(since, first.since)
 	} else if pressed(t.Table) {
 		return headStart // Its cells merge without having been ready.
 	}

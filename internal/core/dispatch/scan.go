@@ -83,6 +83,7 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	// for blocks of one fan-in.
 	if fanIn := of.Spec().GetPolicy().GetFanIn(); !planned(of) || fanIn != t.fanIn {
 		d.timers.remove(t)
+		d.cellTimers -= t.timers.len()
 		t.count(t.ready.negated())
 		t.cells, t.fanIn = newCells(), fanIn
 	}

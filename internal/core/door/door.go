@@ -87,7 +87,7 @@ type Session struct {
 func New(member, boot uint64, shards uint32, env Env) *Door {
 	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
 	for shard := range shards {
-		d.links = append(d.links, &link{shard: shard, claims: map[string]int{}, requests: newLeaseRequests()})
+		d.links = append(d.links, &link{shard: shard, requests: newLeaseRequests()})
 	}
 	return d
 }

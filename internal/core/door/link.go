@@ -33,7 +33,7 @@ type link struct {
 	usualJobs      []*wire.UsualJob // For the next Forward.
 	epoch          uint64
 	bestReach      uint32
-	claims         map[string]int // Without an outcome yet, by the format of the offer that each was made for.
+	claims         claimCounts // Without an outcome yet, by the format of the offer that each was made for.
 	requests       leaseRequests
 
 	// Ids are consecutive, so ops[i] has id finished+1+i. An op that is finished becomes nil.

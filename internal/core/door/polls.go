@@ -136,7 +136,7 @@ func (l *link) claimFor(w *waiter, format string, clock int64) {
 		return
 	}
 	w.claim = &op{command: w.commandAt(format, clock), waiter: w, format: format}
-	l.claims[format]++
+	l.claims.add(format, 1)
 	l.add(w.claim)
 }
 
@@ -153,9 +153,7 @@ func (d *Door) free(claim *op) {
 func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 	if !claim.answered {
 		claim.answered = true
-		if l.claims[claim.format]--; l.claims[claim.format] == 0 {
-			delete(l.claims, claim.format)
-		}
+		l.claims.add(claim.format, -1)
 	}
 	if claim.sends <= 1 {
 		l.remove(claim)

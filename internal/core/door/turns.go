@@ -65,7 +65,7 @@ func (d *Door) fairOffer(s *Session, l *link, group *slots) *wire.Offer {
 
 // finish returns the virtual time at which the job of one more claim would finish.
 func (l *link) finish(o *wire.Offer) int64 {
-	return o.GetFinish() + int64(l.claims[o.GetFormat()])*o.GetStep()
+	return o.GetFinish() + int64(l.claims.of(o.GetFormat()))*o.GetStep()
 }
 
 // latestClock returns the latest virtual time among the shards that offer a format. It is 0 if there is only
@@ -140,4 +140,33 @@ func (l *link) offerFor(now time.Duration, s *Session, group *slots) *wire.Offer
 	return l.offers[i]
 }
 
-func (l *link) unclaimed(o *wire.Offer) int { return int(o.GetJobs()) - l.claims[o.GetFormat()] }
+func (l *link) unclaimed(o *wire.Offer) int { return int(o.GetJobs()) - l.claims.of(o.GetFormat()) }
+
+// claimCounts counts claims by format. Every choice of a shard reads each link's, and few have more than one format.
+type claimCounts []claimCount
+
+type claimCount struct {
+	format string
+	claims int
+}
+
+func (counts claimCounts) of(format string) int {
+	for _, c := range counts {
+		if c.format == format {
+			return c.claims
+		}
+	}
+	return 0
+}
+
+func (counts *claimCounts) add(format string, n int) {
+	i := slices.IndexFunc(*counts, func(c claimCount) bool { return c.format == format })
+	switch {
+	case i < 0:
+		*counts = append(*counts, claimCount{format, n})
+	case (*counts)[i].claims == -n:
+		*counts = slices.Delete(*counts, i, i+1)
+	default:
+		(*counts)[i].claims += n
+	}
+}
