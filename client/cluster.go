@@ -81,7 +81,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 	defer cancel()
 	type reply struct {
 		address string
-		genesis *tampv1.Genesis
+		state   *tampv1.NodeStatus
 		refusal *tampv1.Refusal
 	}
 	nodes := c.nodes()
@@ -90,7 +90,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 		for _, n := range nodes {
 			go func() {
 				state, err := n.Status(ctx, &tampv1.StatusRequest{}) // The call that follows reports any other trouble.
-				replies <- reply{n.address, state.GetGenesis(), refusalOf(err)}
+				replies <- reply{n.address, state, refusalOf(err)}
 			}()
 		}
 	}
@@ -106,10 +106,10 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 		case r := <-replies:
 			waiting--
 			denial = cmp.Or(r.refusal, denial)
-			if r.genesis != nil {
-				found[r.address] = r.genesis
+			if r.state.GetGenesis() != nil {
+				found[r.address] = r.state
 			}
-			if id := r.genesis.GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.genesis, nodes) > len(nodes)) {
+			if id := r.state.GetGenesis().GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.state, nodes) > len(nodes)) {
 				return id, nil
 			}
 		case <-ticker.C:
@@ -135,8 +135,8 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 // may answer at a stray address while the client's own cluster is down. So it must have several of the addresses:
 // half of them, or as many as it has members. That lets a list include machines that are gone, or are yet to come.
 func (found clusters) hasEnough(nodes []*node) bool {
-	for _, genesis := range found {
-		if n := found.count(genesis, nodes); n > 1 && (2*n >= len(nodes) || n >= len(genesis.GetMembers())) {
+	for _, state := range found {
+		if n := found.count(state, nodes); n > 1 && (2*n >= len(nodes) || n >= len(placementOf(state).Current())) {
 			return true
 		}
 	}
@@ -149,28 +149,33 @@ func (config Config) isLocalDefault() bool {
 	return strings.Join(config.Addresses, ",") == tampv1.LocalCluster
 }
 
-// clusters holds the genesis that each address answered with.
-type clusters map[string]*tampv1.Genesis
+// clusters holds the status that each address answered with, if it is in a cluster.
+type clusters map[string]*tampv1.NodeStatus
 
-// count returns how many of the nodes are in a cluster, by their own word or by its list of members.
-func (found clusters) count(genesis *tampv1.Genesis, nodes []*node) int {
+// count returns how many of the nodes are in a cluster, by their own word or by its list of members, past and present.
+func (found clusters) count(state *tampv1.NodeStatus, nodes []*node) int {
 	count := 0
 	for _, n := range nodes {
 		own, answered := found[n.address]
-		listed := slices.ContainsFunc(genesis.GetMembers(), func(m *tampv1.Member) bool { return m.GetAddress() == n.address })
-		if own.GetClusterId() == genesis.GetClusterId() || !answered && listed {
+		listed := slices.ContainsFunc(placementOf(state).GetMembers(), func(m *tampv1.Member) bool { return m.GetAddress() == n.address })
+		if own.GetGenesis().GetClusterId() == state.GetGenesis().GetClusterId() || !answered && listed {
 			count++
 		}
 	}
 	return count
 }
 
+// placementOf allows for a node of the first release, which has only its genesis.
+func placementOf(state *tampv1.NodeStatus) *tampv1.Placement {
+	return cmp.Or(state.GetPlacement(), &tampv1.Placement{Members: state.GetGenesis().GetMembers()})
+}
+
 // choose decides once every node has answered or had its time, and none is in the current cluster.
 func (found clusters) choose(current uint64) (uint64, error) {
 	ids := map[uint64]bool{}
 	var places []string
-	for address, genesis := range found {
-		if current == 0 || genesis.Succeeds(current) {
+	for address, state := range found {
+		if genesis := state.GetGenesis(); current == 0 || genesis.Succeeds(current) {
 			ids[genesis.GetClusterId()] = true
 			places = append(places, fmt.Sprintf("%s is in %s", address, tampv1.FormatClusterID(genesis.GetClusterId())))
 		}

@@ -24,6 +24,8 @@ LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 _FIRST_PATIENCE = 1.0
 _MAX_PATIENCE = 16.0
 _MAX_IDLE_CONNECTIONS = 8
+# A client that is in use asks this often whether members have been added or removed.
+_LEARN_EVERY = 5.0
 _CODES = {400: "BAD_REQUEST", 401: "DENIED", 403: "DENIED", 404: "NOT_FOUND", 413: "BAD_REQUEST"}
 
 
@@ -51,7 +53,11 @@ class Nodes:
             raise ValueError(f"{addresses!r} are not nodes' addresses; give HOST:PORT, such as 127.0.0.1:7400")
         if ca and not credential:
             raise ValueError("ca is for a secured cluster, which also needs a credential")
-        self._addresses = list(addresses)
+        self._given = list(addresses)
+        # Those in use. The list is replaced, never changed.
+        self._addresses = self._given
+        self._learn_at = time.monotonic() + _LEARN_EVERY
+        self._learner: threading.Thread | None = None
         self.timeout = timeout
         self._headers = {"Content-Type": "application/json", "Tamp-Client": os.urandom(8).hex()}
         self._tls = None
@@ -66,6 +72,8 @@ class Nodes:
         self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
 
     def close(self) -> None:
+        if learner := self._learner:
+            learner.join(_FIRST_PATIENCE)
         with self._lock:
             idle, self._idle = self._idle, {}
         for connections in idle.values():
@@ -84,8 +92,9 @@ class Nodes:
         at, failures = self._preferred, 0
         troubles: dict[str, str] = {}
         while (left := deadline - time.monotonic()) > 0:
-            address = self._addresses[at]
-            rounds = min(failures // len(self._addresses), 8)
+            addresses = self._addresses
+            address = addresses[at % len(addresses)]
+            rounds = min(failures // len(addresses), 8)
             patience = min(_FIRST_PATIENCE * 2**rounds, _MAX_PATIENCE, left)
             try:
                 if not self._cluster:
@@ -103,12 +112,40 @@ class Nodes:
                 pause = trouble.throttled
                 if pause is None:
                     failures += 1
-                    at = self._preferred = (at + 1) % len(self._addresses)
-                    pause = 0 if failures % len(self._addresses) else min(0.05 * 2**rounds, 0.5)
+                    at = self._preferred = (at + 1) % len(addresses)
+                    pause = 0 if failures % len(addresses) else min(0.05 * 2**rounds, 0.5)
                 time.sleep(max(0, min(pause * random.uniform(1, 1.5), deadline - time.monotonic())))
             else:
+                self._learn_if_due(address)
                 return answer
         raise NoVerdictError(f'the cluster did not answer in time ({"; ".join(troubles.values())}). See "tamp status"')
+
+    def _learn_if_due(self, address: str) -> None:
+        with self._lock:
+            if time.monotonic() < self._learn_at or (self._learner and self._learner.is_alive()):
+                return
+            self._learn_at = time.monotonic() + _LEARN_EVERY
+            self._learner = threading.Thread(target=self._learn, args=(address,), daemon=True)
+            self._learner.start()
+
+    def _learn(self, address: str) -> None:
+        """Once members have changed, adds those that answer at their own addresses, and puts those that left last."""
+        listed = self._list_addresses(address)
+        if not listed or not int(listed["version"]):
+            return
+        members = [a for a in listed["addresses"] if a in self._addresses or self._list_addresses(a)]
+        random.shuffle(members)
+        staying = [a for a in self._given if a not in listed["former_addresses"]]
+        # A cluster that is restored from this one may be at the first addresses again.
+        addresses = list(dict.fromkeys(staying + members + self._given))
+        if set(addresses) != set(self._addresses) or address in listed["former_addresses"]:
+            self._addresses, self._preferred = addresses, random.randrange(max(len(set(staying + members)), 1))
+
+    def _list_addresses(self, address: str) -> Message | None:
+        try:
+            return self._ask(address, "GET", "/v1/addresses", None, _FIRST_PATIENCE, self._cluster)[0]
+        except (_TryAgainError, Error):
+            return None
 
     def _survey(self, patience: float) -> None:
         """Learns which cluster the addresses are of, or follows one that was restored from it and has replaced it."""
@@ -118,23 +155,26 @@ class Nodes:
         enough = bool(self._cluster) or ",".join(self._addresses) == LOCAL_CLUSTER
         for address in self._addresses[self._preferred :] + self._addresses[: self._preferred]:
             try:
-                genesis = self._ask(address, "GET", "/v1/status", None, patience, None)[0].get("genesis")
+                status = self._ask(address, "GET", "/v1/status", None, patience, None)[0]
             except _TryAgainError:
                 continue
             except Error as error:
                 denial = error
                 continue
+            genesis = status.get("genesis")
             if not genesis:
                 continue
             found[address], cluster = genesis, int(genesis["cluster_id"])
-            listed = {member["address"] for member in genesis["members"]}
+            members = (status.get("placement") or genesis)["members"]
+            listed = {member["address"] for member in members}
+            size = sum(member.get("state") != "MEMBER_STATE_REMOVED" for member in members)
             own = [
                 a for a in self._addresses if (int(found[a]["cluster_id"]) == cluster if a in found else a in listed)
             ]
             if cluster == self._cluster or (not self._cluster and 2 * len(own) > len(self._addresses)):
                 self._cluster = cluster
                 return
-            enough = enough or len(own) >= max(2, min(len(self._addresses) / 2, len(listed)))
+            enough = enough or len(own) >= max(2, min(len(self._addresses) / 2, size))
         origin = f"{self._cluster:016x}-" if self._cluster else ""
         choices = {a: int(g["cluster_id"]) for a, g in found.items() if g["restored_from"].startswith(origin)}
         if len(set(choices.values())) > 1:

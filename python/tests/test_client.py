@@ -1,5 +1,7 @@
+import contextlib
 import http.server
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -312,6 +314,33 @@ def test_a_client_follows_a_moved_store_unless_its_filesystem_cannot() -> None:
     stores.of(old)
     with pytest.raises(tamp.Error, match="has moved"):
         stores.of(new)
+
+
+def test_a_client_learns_the_member_that_replaces_its_own(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, command: Command
+) -> None:
+    for name in ("TAMP_CLUSTER", "TAMP_CREDENTIAL", "TAMP_CA"):
+        monkeypatch.delenv(name)
+    monkeypatch.setattr(_nodes, "_LEARN_EVERY", 0)
+    with contextlib.ExitStack() as stack:
+
+        def start(name: str) -> str:
+            args = [os.environ["RUN_AS_TAMP"], "server", "--data", str(tmp_path / name), "--listen", "127.0.0.1:0"]
+            server = stack.enter_context(subprocess.Popen(args, stderr=subprocess.PIPE, text=True))
+            stack.callback(server.kill)
+            assert server.stderr
+            return next(m[1] for line in server.stderr if (m := re.search(r"listening address=(\S+)", line)))
+
+        old, new = start("old"), start("new")
+        assert "failed" not in command("init", old, "--metadata-only")
+        client = stack.enter_context(tamp.Client(old))
+        assert "Done" in command("node", "add", new, "--cluster", old)
+        deadline = time.monotonic() + 60
+        while new not in client._nodes._addresses and time.monotonic() < deadline:
+            client._nodes.call("GET", "/v1/status")
+        assert "Done" in command("node", "remove", "n1", "--cluster", new)
+        client.create_table("t", ROWS.schema, sort_by=["k"])
+        assert client.sequence("t", "p") == 0
 
 
 def test_another_cluster_refuses_a_client(table: str) -> None:
