@@ -236,9 +236,7 @@ func (r *Replica) takeSeat(generations []*wire.Generation) {
 	r.adoptEpoch()
 	r.handover, r.origin = handover{}, wire.Origin_ORIGIN_RECOVERED
 	r.startAfterWrite()
-	for _, p := range r.peers {
-		r.sendSynced(p, &wire.ReplicaMessage{}) // It tells them where the seat now is.
-	}
+	r.announceSeat()
 }
 
 // explainArrival tells the operator what an arriving replica is doing or needs.

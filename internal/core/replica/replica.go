@@ -149,6 +149,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.reads.now = now
 	r.tickRecovery()
 	r.tickArrival()
+	r.tickSeats()
 	r.tickSnapshots()
 	switch {
 	case r.raft == nil:

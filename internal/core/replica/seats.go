@@ -90,6 +90,23 @@ func (r *Replica) route() {
 	}
 }
 
+// announceSeat tells every member that may hold another seat where this one is.
+func (r *Replica) announceSeat() {
+	for _, p := range r.peers {
+		for _, member := range r.placed(p.id).Claimants() {
+			r.sendSynced(&peer{member: member, place: p.place}, &wire.ReplicaMessage{})
+		}
+	}
+}
+
+// tickSeats repeats the announcement while a move may be why no leader is heard: each side may be writing to the other's former holder.
+func (r *Replica) tickSeats() {
+	unled := r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.election.leader == 0
+	if unled && r.ticks%resendTicks == 0 && slices.ContainsFunc(r.seats, (*tampv1.Seat).IsMoving) {
+		r.announceSeat()
+	}
+}
+
 // isFormerHolder reports whether a generation is that of a member which no longer has the seat. Such a member may boot from
 // an old disk and begin a recovery. Ignoring it is as safe as losing its messages, and keeps it from unseating the rightful holder.
 func (r *Replica) isFormerHolder(p *peer, generation *wire.Generation) bool {
