@@ -22,6 +22,8 @@ type weather struct {
 	traps map[string]func(*node)
 	// operating counts the operator's unfinished tasks.
 	operating int
+	// deathsEndAt is when the last member that was killed for its removal starts again. It may be after the other faults end.
+	deathsEndAt time.Duration
 	// changedAt is when a result was last sent.
 	changedAt time.Duration
 	// The faults end, then an ingest commits, then writers and readers stop.

@@ -57,10 +57,9 @@ func (s *server) changeMembers() {
 
 func (w *world) killForRemoval(n *node) {
 	start, restart := w.now, w.takeDown(n, true)
-	w.weather.operating++
+	w.weather.deathsEndAt = w.now + deathTime
 	w.after(deathTime, func() {
 		restart()
-		w.weather.operating--
 		w.recordFault(&check.Fault{Kind: "death", Target: fmt.Sprint("n", n.id), Effect: check.Effect_EFFECT_FAILOVER}, start, aftermath)
 	})
 }

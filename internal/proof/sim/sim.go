@@ -55,6 +55,7 @@ func (w *world) play() {
 	w.start()
 	w.runUntil(w.plan.faultsFor)
 	w.heal()
+	w.runUntil(w.weather.deathsEndAt)
 	w.settle()
 	// A run that stopped early has calls in flight, which the history must hold to be judged.
 	for _, c := range w.clients {
