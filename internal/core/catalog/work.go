@@ -5,11 +5,15 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// A result smaller than this has too few runs to be worth counting.
-const bulkResultBytes = 1 << 10
+const (
+	// A result smaller than this has too few runs to be worth counting.
+	bulkResultBytes = 1 << 10
+	// The runs of a large ingest often open a cell each, which costs as much as this many ordinary commands.
+	bulkRunWork = 3
+)
 
-// Work estimates what it takes to apply a command, as a number of ordinary commands. Each run of an ingest costs
-// about as much as one, however few bytes it has.
+// Work estimates what it takes to apply a command, as a number of ordinary commands. A listing waits for
+// the entries before it, so those must be short however few bytes their runs have.
 func Work(cmd *wire.Command) int {
 	packed := cmd.GetResult()
 	if len(packed) < bulkResultBytes {
@@ -21,5 +25,5 @@ func Work(cmd *wire.Command) int {
 	for range runstore.Each(result.Runs) {
 		runs++
 	}
-	return max(runs, 1)
+	return max(bulkRunWork*runs, 1)
 }
