@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,6 +16,9 @@ func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
 	var b batch
 	for commands := range slices.Chunk(e.GetCommands(), batchSize) {
+		for _, cmd := range commands {
+			prefetch.Object(cmd)
+		}
 		for _, cmd := range commands {
 			b.add(cmd.Step())
 		}

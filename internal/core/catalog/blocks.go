@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,13 +50,13 @@ type blockSet struct {
 	byDeadline *btree.BTreeG[timed]
 	// Counts of unspent tokens.
 	unspent int
-	byOwner map[uint64]int
+	byOwner flatmap.Map[uint64, int]
 	// The block last found. A client's results come side by side.
 	recent *block
 }
 
 func newBlockSet() blockSet {
-	return blockSet{byDeadline: newTimedSet(), byOwner: map[uint64]int{}}
+	return blockSet{byDeadline: newTimedSet()}
 }
 
 // find returns the open block that has a counter, as its own or as a token's, or nil.
@@ -80,14 +81,19 @@ func (s *blockSet) add(b *block) {
 
 func (s *blockSet) count(b *block, tokens int) {
 	s.unspent += tokens
-	if b.owner != 0 {
-		addCount(s.byOwner, b.owner, tokens)
+	if b.owner == 0 {
+		return
+	}
+	if n := s.byOwner.Get(b.owner) + tokens; n != 0 {
+		s.byOwner.Set(b.owner, n)
+	} else {
+		s.byOwner.Delete(b.owner)
 	}
 }
 
 // UnspentTokens returns how many tokens of blocks may yet begin an ingest: in all, and of one owner.
 func (c *Catalog) UnspentTokens(owner uint64) (all, ofOwner int) {
-	return c.blocks.unspent, c.blocks.byOwner[owner]
+	return c.blocks.unspent, c.blocks.byOwner.Get(owner)
 }
 
 // Epoch changes whenever what a holder of blocks remembers of this shard's tables may have become wrong.

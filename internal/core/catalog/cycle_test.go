@@ -37,11 +37,15 @@ func (c *cycle) apply(commands ...*wire.Command) []*wire.Outcome {
 }
 
 func (c *cycle) result(token *tampv1.Token, table TableID, window int64, rows uint64) *wire.Command {
+	return commitOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{c.run(token, table, window, rows)}})
+}
+
+func (c *cycle) run(token *tampv1.Token, table TableID, window int64, rows uint64) *tampv1.Run {
 	file := &tampv1.File{
 		Path: Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
 		MinKey: slices.Repeat([]byte("a"), 48), MaxKey: slices.Repeat([]byte("z"), 48), Digest: &rows,
 	}
-	return commitOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Partition: "tenant-0042/eu-west", Window: window, Files: []*tampv1.File{file}}}})
+	return &tampv1.Run{Partition: "tenant-0042/eu-west", Window: window, Files: []*tampv1.File{file}}
 }
 
 // step logs one entry of this many ingests, with the grants and results that earlier ones led to.
@@ -157,4 +161,38 @@ func BenchmarkReplay(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(bytes)/float64(b.N), "logged-B/op")
+}
+
+// BenchmarkBulkIngest times one run of an ingest that has thousands.
+func BenchmarkBulkIngest(b *testing.B) {
+	for _, perCell := range []int{1, 10, 1 << 30} {
+		b.Run(fmt.Sprint(perCell, " a cell"), func(b *testing.B) {
+			c := &cycle{Catalog: New(0, 1, nil), random: rand.New(rand.NewPCG(1, 0))}
+			c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+			for first := 0; first < b.N; first += 5000 {
+				req := &tampv1.CommitRequest{Token: c.apply(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})[0].GetLease().GetToken()}
+				for i := first; i < min(b.N, first+5000); i++ {
+					req.Runs = append(req.Runs, c.run(req.Token, MaxShards, int64(i/perCell), 1000))
+				}
+				c.apply(commitOf(req))
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			replay(b, New(0, 1, nil), c.log)
+		})
+	}
+}
+
+// BenchmarkStartOfABackup times the start of a backup, on one shard that has every table and open cell of the cycle.
+func BenchmarkStartOfABackup(b *testing.B) {
+	c := runCycle(20_000, 1, 1)
+	for b.Loop() {
+		b.StopTimer()
+		for range 1000 {
+			c.step(200)
+		}
+		c.log = nil
+		b.StartTimer()
+		c.Freeze()
+	}
 }

@@ -96,11 +96,17 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 		First: number, Last: number, Written: t.version,
 		ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: from == imported,
 	}
-	c.files = run.AppendFiles(c.files[:0])
-	t.summarize(&facts, c.files)
 	// A result's files are packed just as a live run's are, when they all have its maker.
 	_, files := run.Open()
-	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), files.Rest()...), 0)
+	packedFiles := files.Rest()
+	var sum fileSum
+	var f File
+	for files.More() {
+		files.Next(&f)
+		sum.add(&f)
+	}
+	t.summarize(&facts, &sum)
+	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), packedFiles...), 0)
 	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts)
 
 	total := t.size

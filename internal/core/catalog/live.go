@@ -13,30 +13,39 @@ func (t *tableState) appendLive(b []byte, at Place, facts Facts, files []File) [
 	if len(files) == 0 {
 		return b
 	}
-	bytes := t.summarize(&facts, files)
-	return runstore.AppendRecord(b, at, bytes, &facts, files)
+	var sum fileSum
+	for i := range files {
+		sum.add(&files[i])
+	}
+	t.summarize(&facts, &sum)
+	return runstore.AppendRecord(b, at, sum.bytes, &facts, files)
 }
 
-// summarize fills in the facts that follow from a run's files, and returns their size.
-func (t *tableState) summarize(facts *Facts, files []File) (bytes uint64) {
+// A fileSum is what a run's facts need of its files.
+type fileSum struct {
+	files, bytes, rows uint64
+	packedBytes        int
+	tombstones         Tombstones
+}
+
+func (s *fileSum) add(f *File) {
 	const fileOverheadBytes = 20
-	packedBytes, newestWins := 0, t.NewestWins()
-	facts.Rows, facts.Files, facts.Tombstones = 0, uint64(len(files)), runstore.NoTombstones
-	for i := range files {
-		f := &files[i]
-		bytes += f.Bytes
-		facts.Rows += f.Rows
-		packedBytes += len(f.Name) + len(f.MinKey) + len(f.MaxKey) + len(f.Blob) + fileOverheadBytes
-		if newestWins {
-			facts.Tombstones = max(facts.Tombstones, f.TombstoneKind())
-		}
+	s.files++
+	s.bytes += f.Bytes
+	s.rows += f.Rows
+	s.packedBytes += len(f.Name) + len(f.MinKey) + len(f.MaxKey) + len(f.Blob) + fileOverheadBytes
+	s.tombstones = max(s.tombstones, f.TombstoneKind())
+}
+
+// summarize fills in the facts that follow from a run's files.
+func (t *tableState) summarize(facts *Facts, sum *fileSum) {
+	facts.Rows, facts.Files = sum.rows, sum.files
+	facts.Full = t.TooLarge(sum.bytes, sum.packedBytes) || sum.files > fullRunFiles
+	if t.NewestWins() && sum.tombstones != runstore.NoTombstones {
+		facts.Tombstones, facts.TombstoneMs = sum.tombstones, min(facts.TombstoneMs, facts.ArrivedMs)
+	} else {
+		facts.Tombstones, facts.TombstoneMs = runstore.NoTombstones, runstore.Never
 	}
-	facts.TombstoneMs = min(facts.TombstoneMs, facts.ArrivedMs)
-	facts.Full = t.TooLarge(bytes, packedBytes) || len(files) > fullRunFiles
-	if facts.Tombstones == runstore.NoTombstones {
-		facts.TombstoneMs = runstore.Never
-	}
-	return bytes
 }
 
 // newFiles unpacks the files of a result's run, and marks them with their maker and some flags.

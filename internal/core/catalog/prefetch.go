@@ -33,11 +33,9 @@ type batch struct {
 }
 
 func (b *batch) add(s wire.Step) {
-	next := &b.steps[b.size]
-	*next = step{Step: s}
-	if s.Result != "" {
-		next.result.Unpack(s.Result)
-	}
+	runstore.Prefetch(s.Result)
+	prefetch.Object(s.Grant)
+	b.steps[b.size] = step{Step: s}
 	b.size++
 }
 
@@ -55,6 +53,9 @@ func (c *Catalog) prefetch(b *batch) []step {
 	steps := b.steps[:b.size]
 	b.size = 0
 	for i := range steps {
+		if s := &steps[i]; s.Result != "" {
+			s.result.Unpack(s.Result)
+		}
 		c.fetchSlots(&steps[i])
 	}
 	for i := range steps {

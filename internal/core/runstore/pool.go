@@ -35,7 +35,7 @@ func (p *Pool) take(hash uint64) *Slab {
 	if other := p.byHash.Get(hash); other != nil {
 		other.list.flush(other)
 	}
-	for len(p.spare) == 0 {
+	if len(p.spare) == 0 {
 		p.makeSpare()
 	}
 	s := p.spare[len(p.spare)-1]
@@ -44,20 +44,31 @@ func (p *Pool) take(hash uint64) *Slab {
 	return s
 }
 
-// makeSpare takes a step towards having a spare slab.
+// makeSpare makes a new slab, or else flushes some that have been idle.
 func (p *Pool) makeSpare() {
 	if len(p.all) < maxSlabs {
 		s := &Slab{}
 		p.all, p.spare = append(p.all, s), append(p.spare, s)
 		return
 	}
-	s := p.all[p.hand]
-	p.hand = (p.hand + 1) % len(p.all)
-	if s.used {
-		s.used = false
-	} else {
-		s.list.flush(s)
+	// A bulk ingest leaves the slabs of neighbouring cells side by side, and flushing those together costs far less.
+	const most = 64
+	idle := make([]*Slab, 0, most)
+	for len(idle) < most {
+		s := p.all[p.hand]
+		if len(idle) > 0 && (s.used || s.list != idle[0].list) {
+			break
+		}
+		if !s.used {
+			idle = append(idle, s)
+		}
+		s.used, p.hand = false, (p.hand+1)%len(p.all)
 	}
+	l := idle[0].list
+	if !idle[0].merged {
+		l.slabs.usualBytes = idle[0].packed.Len()
+	}
+	l.flush(idle...)
 }
 
 func (p *Pool) give(s *Slab) {

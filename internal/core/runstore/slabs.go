@@ -49,7 +49,7 @@ type Slab struct {
 type slabs struct {
 	pool  *Pool
 	table uint64
-	// How large the last slab had grown when it was merged or flushed. The next is given that much room.
+	// How large the last slab had grown when it was merged or was found idle. The next is given that much room.
 	usualBytes int
 	all        []*Slab
 	// The window of each, so that a listing of a few need not visit every slab.
@@ -86,6 +86,7 @@ func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts)
 	s.counter.See(s.newestWins, s.cell, bytes, facts)
 	pairs, overlaidRows = s.counter.Pairs, s.counter.OverlaidRows
 	if s.packed.Len() >= maxSlabBytes {
+		s.list.slabs.usualBytes = s.packed.Len()
 		s.list.flush(s)
 	}
 	return pairs, overlaidRows
@@ -186,10 +187,6 @@ func (l *List) flush(slabs ...*Slab) {
 	slices.SortFunc(slabs, func(a, b *Slab) int { return a.cell.Compare(b.cell) })
 	l.insert(slabs)
 	for _, s := range slabs {
-		if !s.merged {
-			// Room that such slabs do not fill is wasted. One that a read flushes early should not undo what merges showed.
-			l.slabs.usualBytes = (l.slabs.usualBytes*7 + s.packed.Len()) / 8
-		}
 		l.release(s)
 	}
 }
