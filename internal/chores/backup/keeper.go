@@ -61,6 +61,8 @@ type view struct {
 	*wire.Backups
 	settings *tampv1.Settings
 	frozen   io.WriterTo
+	// freezing is set while frozen is not yet complete.
+	freezing bool
 	stamps   *wire.Stamps
 	// stamped is set if the shard has a stamp and may write more. It is unset while it could be a copy that has not noticed its original.
 	stamped  bool
@@ -68,7 +70,7 @@ type view struct {
 }
 
 func (v *view) take(c *catalog.Catalog) {
-	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.Stamps(), c.TiedToStore() && !c.AfterColdStart(), c.HasFiles()}
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.Freezing(), c.Stamps(), c.TiedToStore() && !c.AfterColdStart(), c.HasFiles()}
 }
 
 // NewRequest returns a number for a new request.
@@ -156,7 +158,7 @@ const recheckPartEvery = 10 * time.Second
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
-	if hold == nil || hold.Number == k.saved && k.since(k.savedAt) < recheckPartEvery {
+	if hold == nil || v.freezing || hold.Number == k.saved && k.since(k.savedAt) < recheckPartEvery {
 		return nil
 	}
 	if runs, err := k.stillRuns(ctx, IDOf(hold)); !runs {

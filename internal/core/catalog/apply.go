@@ -99,6 +99,9 @@ func (c *Catalog) endEntry() {
 	if c.backups.opening != 0 {
 		c.openHolds()
 	}
+	if c.Freezing() {
+		c.continueFreeze()
+	}
 }
 
 func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {

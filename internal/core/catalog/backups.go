@@ -37,8 +37,17 @@ func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
 // HasFiles reports whether any table has a live file.
 func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
 
-// FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it.
-func (c *Catalog) FrozenForBackup() io.WriterTo { return c.backups.frozen }
+// FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it
+// or is still Freezing.
+func (c *Catalog) FrozenForBackup() io.WriterTo {
+	if c.Freezing() {
+		return nil
+	}
+	return c.backups.frozen
+}
+
+// Freezing reports whether what a backup saves needs more entries to be complete. The leader should log some.
+func (c *Catalog) Freezing() bool { return c.freezing.frozen != nil }
 
 // RunningBackup returns the backup that is neither complete nor failed, or nil. Only the newest can be.
 func RunningBackup(b *wire.Backups) *wire.BackupHold {
@@ -201,7 +210,7 @@ func (c *Catalog) openHolds() {
 	}
 	b.opening = 0
 	if len(opened) > 0 && RunningBackup(b.Backups) != nil {
-		b.frozen = c.Freeze()
+		b.frozen = c.beginFreeze()
 	}
 }
 

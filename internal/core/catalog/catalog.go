@@ -94,7 +94,8 @@ type Catalog struct {
 	failingJobs    int64
 	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
 	stale          []*Table
-	staleGoal      int    // How many the last Prepare left, or 0 after a Freeze.
+	staleGoal      int // How many the last Prepare left, or 0 after a Freeze.
+	freezing       gradualFreeze
 	activity       uint64 // See Activity.
 	entries        uint64 // Applied by this process.
 	followed       followed

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -89,7 +90,7 @@ func (c *cycle) step(ingests int) {
 	}
 }
 
-var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000}
+var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000, Store: &tampv1.Store{Endpoint: "http://store"}}
 
 // runCycle makes the log of one of some shards, which share 4,000 tables and 6,000 open cells.
 func runCycle(jobs, shards int, seed uint64) *cycle {
@@ -117,7 +118,7 @@ func replay(tb testing.TB, c *Catalog, log [][]byte) {
 	}
 }
 
-// Reads and snapshots move runs within a replica, and no two replicas have the same ones.
+// Planning and snapshots move runs within a replica, and no two replicas have the same ones.
 func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 	leader := runCycle(3000, 1, 1)
 	quiet, busy, random := New(0, 1, cycleSettings), New(0, 1, cycleSettings), rand.New(rand.NewPCG(2, 0))
@@ -127,7 +128,7 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 		replay(t, busy, [][]byte{entry})
 		clear(entry) // The catalog must keep no part of it.
 		if table := busy.tables.Get(busy.tableID(1 + random.Uint64N(3))); table != nil {
-			table.Image()
+			table.runs.FlushAll()
 		}
 		if i%400 == 399 {
 			busy = reloaded(t, busy)
@@ -186,13 +187,16 @@ func BenchmarkBulkIngest(b *testing.B) {
 // BenchmarkStartOfABackup times the start of a backup, on one shard that has every table and open cell of the cycle.
 func BenchmarkStartOfABackup(b *testing.B) {
 	c := runCycle(20_000, 1, 1)
+	var longest time.Duration
 	for b.Loop() {
-		b.StopTimer()
 		for range 1000 {
 			c.step(200)
 		}
-		c.log = nil
-		b.StartTimer()
-		c.Freeze()
+		start := time.Now()
+		for c.beginFreeze(); c.Freezing(); start = time.Now() {
+			c.step(200)
+			longest = max(longest, time.Since(start))
+		}
 	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }

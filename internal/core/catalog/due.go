@@ -33,8 +33,7 @@ type Removal struct {
 }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	t.runs.FlushMerged() // Outputs are looked for in the tree.
-	g := &Garbage{image: t.imageOfPages(), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
+	g := &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
 		g.oldestPin = pin
 	}

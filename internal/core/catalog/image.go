@@ -8,29 +8,31 @@ import (
 // An Image is one version of a table. It never changes.
 type Image struct{ tableState }
 
-// Image returns the table as it is now. It copies no run that is in the tree, and the tree's nodes are copied only
-// as they next change, so a table that nobody reads pays nothing for copy-on-write.
+// Image returns the table as it is now. It copies no run, and the tree's nodes are copied only as they next change,
+// so a table that nobody reads pays nothing for copy-on-write.
 func (t *Table) Image() *Image {
-	t.runs.FlushAll()
-	return t.imageOfPages()
+	if t.image == nil {
+		t.image = t.imageWith(t.runs.Frozen())
+	}
+	return t.image
 }
 
 // ImageFor returns an Image that is good only for listings with a filter. It may lack runs of other cells.
 func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
-	t.runs.FlushIn(cellsOf(filter))
-	return t.imageOfPages()
-}
-
-func (t *Table) imageOfPages() *Image {
 	if t.image != nil {
 		return t.image
 	}
-	image := &Image{t.tableState}
-	image.runs = t.runs.Frozen()
-	image.producers = t.producers.Copy()
-	if t.runs.Flushed() {
+	runs, whole := t.runs.FrozenIn(cellsOf(filter))
+	image := t.imageWith(runs)
+	if whole {
 		t.image = image
 	}
+	return image
+}
+
+func (t *Table) imageWith(runs runstore.List) *Image {
+	image := &Image{t.tableState}
+	image.runs, image.producers = runs, t.producers.Copy()
 	return image
 }
 

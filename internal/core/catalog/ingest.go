@@ -73,7 +73,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)
 	if req.Rare.GetReplace() != nil {
-		t.runs.FlushAll() // The collector looks for these runs in the tree.
+		t.runs.FlushAll() // The collector's view of the table must have these runs.
 	}
 	return nil
 }

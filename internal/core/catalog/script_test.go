@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"testing"
@@ -27,8 +28,17 @@ func TestScripts(t *testing.T) {
 			var out strings.Builder
 			switch d.Cmd {
 			case "apply":
+				// No command may change a table before a freeze that is under way has it.
+				before := snapshotOf(t, c)
+				for table := range c.TablesAfter(0) {
+					c.touch(table)
+				}
+				frozen := c.beginFreeze()
 				for _, outcome := range c.Apply(parseEntry(t, d)) {
 					fmt.Fprintln(&out, describe(outcome))
+				}
+				if !bytes.Equal(bytesOf(t, frozen), before) {
+					t.Error("the entry changed a state that was being frozen")
 				}
 				c = reloaded(t, c)
 			case "list":
@@ -153,9 +163,11 @@ func describeRun(run *tampv1.Run) string {
 	return s
 }
 
-func snapshotOf(t testing.TB, c *Catalog) []byte {
+func snapshotOf(t testing.TB, c *Catalog) []byte { return bytesOf(t, c.Freeze()) }
+
+func bytesOf(t testing.TB, frozen io.WriterTo) []byte {
 	var b bytes.Buffer
-	if n, err := c.Freeze().WriteTo(&b); err != nil || n != int64(b.Len()) {
+	if n, err := frozen.WriteTo(&b); err != nil || n != int64(b.Len()) {
 		t.Fatalf("wrote %d bytes of %d: %v", n, b.Len(), err)
 	}
 	return b.Bytes()

@@ -6,5 +6,6 @@
 //   - cells.go says where a run stands. run.go, facts.go and file.go give its record.
 //   - list.go keeps records in a copy-on-write tree of pages, and scan.go reads through them.
 //   - slabs.go holds each cell's newest runs outside the tree, and pool.go finds them.
+//   - frozen.go makes the copies that readers use.
 //   - marks.go hides the runs of a drop until they are taken out.
 package runstore

@@ -75,6 +75,8 @@ type List struct {
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
 	hint btree.PathHint
+	// Set in a frozen list that was taken with slabs. See frozen.go.
+	settle func() struct{}
 }
 
 // NewList returns an empty list.
@@ -83,18 +85,13 @@ func NewList() List {
 	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true}), highestWindow: math.MinInt64}
 }
 
-// Frozen returns a copy that never changes, without the runs that are in slabs.
-func (l *List) Frozen() List {
-	return List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow}
-}
-
 // Digest returns the sum of the hashes of the list's records, wherever they lie.
 func (l *List) Digest() uint64 { return l.sum }
 
 // InCell yields the live runs of one cell, from a position on. The Run is reused.
 func (l *List) InCell(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
-		l.FlushCell(at.Cell)
+		l.flushCell(at.Cell)
 		at.Position = max(at.Position, l.MarkedThrough(at.Cell)+1)
 		for run := range l.inPages(at) {
 			if run.Cell != at.Cell || !yield(run) {
@@ -113,7 +110,7 @@ func (l *List) Stored(at Place) func(yield func(*Run) bool) {
 func (l *List) inPages(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
-		l.pages.Ascend(page{last: at}, func(p page) bool {
+		l.tree().Ascend(page{last: at}, func(p page) bool {
 			if first {
 				p.data, first = p.from(at), false
 			}
@@ -275,12 +272,13 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 	l.replacePages(old, joinPages(make([]page, 0, 4), head, packed, tail, next))
 }
 
-// insert puts the runs of some slabs, in the order of their cells, into the tree. It copies each page once.
-func (l *List) insert(slabs []*Slab) {
+// insert puts the runs of some slabs into the tree. It sorts them, so that it copies each page once.
+func (l *List) insert(slabs []slabRuns) {
+	slices.SortFunc(slabs, func(a, b slabRuns) int { return a.first.Compare(b.first.Cell) })
 	pieces := make([]string, 0, 2*maxMergedSlabs+1)
 	for len(slabs) > 0 {
 		old, isLast := make([]page, 0, 1), false
-		l.pages.AscendHint(page{last: slabs[0].firstPlace()}, func(p page) bool {
+		l.pages.AscendHint(page{last: slabs[0].first}, func(p page) bool {
 			old = append(old, p)
 			return false
 		}, &l.hint)
@@ -296,10 +294,10 @@ func (l *List) insert(slabs []*Slab) {
 			Prefetch(rest.data)
 		}
 		pieces = pieces[:0]
-		for ; len(slabs) > 0 && (isLast || slabs[0].firstPlace().Less(rest.last)); slabs = slabs[1:] {
-			tail := rest.from(slabs[0].firstPlace())
-			pieces = append(pieces, rest.before(tail), slabs[0].packed.String())
-			rest.data, l.highestWindow = tail, max(l.highestWindow, slabs[0].cell.Window)
+		for ; len(slabs) > 0 && (isLast || slabs[0].first.Less(rest.last)); slabs = slabs[1:] {
+			tail := rest.from(slabs[0].first)
+			pieces = append(pieces, rest.before(tail), slabs[0].packed)
+			rest.data, l.highestWindow = tail, max(l.highestWindow, slabs[0].first.Window)
 		}
 		l.replacePages(old, joinPages(make([]page, 0, 4), append(pieces, rest.data)...))
 	}

@@ -21,9 +21,6 @@ type Pool struct {
 	runs []Run // Scratch.
 }
 
-// Len returns the number of slabs in use.
-func (p *Pool) Len() int { return p.byHash.Len() }
-
 // HashCell returns the key of a cell's slab, which is never 0.
 func HashCell(table uint64, cell Cell) uint64 {
 	const odd = 0x9e3779b97f4a7c15

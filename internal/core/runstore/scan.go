@@ -3,14 +3,14 @@ package runstore
 import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 
 // PackedIn yields the packed runs of some cells, at most a page at a time, and seeks past the others.
-// It does not look in slabs.
+// It is for a frozen list.
 func (l *List) PackedIn(cells *tampv1.Cells, yield func(string) bool) {
 	yield = l.unmarked(yield)
 	minWindow, maxWindow := WindowsOf(cells)
 	for next, seek := (Place{Cell: Cell{cells.GetPartition(), minWindow}}), true; seek; {
 		first := true
 		seek = false
-		l.pages.Ascend(page{last: next}, func(p page) bool {
+		l.tree().Ascend(page{last: next}, func(p page) bool {
 			if first {
 				p.data, first = p.from(next), false
 			}
@@ -85,7 +85,7 @@ func (l *List) EachCell(visit func(CellSize)) {
 // to lie. It builds each in buf.
 func (l *List) FullPages(buf []byte, yield func([]byte) bool) {
 	more := true
-	l.pages.Scan(func(p page) bool {
+	l.tree().Scan(func(p page) bool {
 		for rest := p.data; rest != "" && more; {
 			record := firstRecord(rest).s
 			if len(buf) > 0 && len(buf)+len(record) > MaxPageBytes {

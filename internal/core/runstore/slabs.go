@@ -6,16 +6,14 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Ten runs are ingested for each that lasts, and putting one in the tree costs a search and a copy of its page.
 // So a cell's newest runs first gather in a slab: a buffer that is found by hash. Ingests append to it, planning reads
 // it, a job's inputs are a slice of it, and the job's output takes their place in a new buffer. Once a table has a few
-// such merged slabs they are flushed into the tree together. A read that goes through the pages flushes slabs too.
+// such merged slabs they are flushed into the tree together. So does a walk through the live list's pages.
 //
-// A slab is no part of the replicated state. Replicas flush at different times, since they serve different reads,
+// A slab is no part of the replicated state. Replicas flush at different times, since only a leader plans,
 // so their pages differ. Nothing that is logged or stored may depend on where a page ends.
 
 const (
@@ -58,7 +56,18 @@ type slabs struct {
 	merged []*Slab
 }
 
-func (s *Slab) firstPlace() Place { return Place{s.cell, s.first} }
+// slabRuns is what a slab held at some time.
+type slabRuns struct {
+	first  Place // At or before its first run, and after the cell's runs in the tree.
+	packed string
+}
+
+func appendRunsOf(runs []slabRuns, slabs []*Slab) []slabRuns {
+	for _, s := range slabs {
+		runs = append(runs, slabRuns{Place{s.cell, s.first}, s.packed.String()})
+	}
+	return runs
+}
 
 // Next returns the slab's cell, and the number that its next ingested run takes.
 func (s *Slab) Next() (Cell, uint64) { return s.cell, s.nextNumber }
@@ -133,7 +142,7 @@ func (s *Slab) splice(first, last Place, packed string) {
 		s.merged, l.slabs.merged = true, append(l.slabs.merged, s)
 	}
 	if len(l.slabs.merged) == maxMergedSlabs {
-		l.FlushMerged()
+		l.flushMerged()
 	}
 }
 
@@ -182,53 +191,28 @@ func (l *List) release(s *Slab) {
 	own.pool.give(s)
 }
 
-// flush moves the runs of some slabs into the tree, and ends the slabs. It reorders its argument.
+// flush moves the runs of some slabs into the tree, and ends the slabs.
 func (l *List) flush(slabs ...*Slab) {
-	slices.SortFunc(slabs, func(a, b *Slab) int { return a.cell.Compare(b.cell) })
-	l.insert(slabs)
+	l.insert(appendRunsOf(make([]slabRuns, 0, maxMergedSlabs), slabs))
 	for _, s := range slabs {
 		l.release(s)
 	}
 }
 
-// FlushCell flushes the slab of one cell.
-func (l *List) FlushCell(cell Cell) {
+// flushCell flushes the slab of one cell.
+func (l *List) flushCell(cell Cell) {
 	if s := l.slabOf(cell); s != nil {
 		l.flush(s)
 	}
 }
 
-// FlushIn flushes the slabs of some cells.
-func (l *List) FlushIn(cells *tampv1.Cells) {
-	minWindow, maxWindow := WindowsOf(cells)
-	found := make([]*Slab, 0, maxMergedSlabs)
-	for i, window := range l.slabs.windows {
-		if minWindow <= window && window <= maxWindow && l.slabs.all[i].cell.In(cells) {
-			found = append(found, l.slabs.all[i])
-		}
-	}
-	l.flush(found...)
-}
-
-// FlushMerged flushes the slabs that have a job's output.
-func (l *List) FlushMerged() {
+// flushMerged flushes the slabs that have a job's output.
+func (l *List) flushMerged() {
 	for _, s := range l.slabs.merged {
 		s.prefetchRuns()
 	}
 	l.flush(append(make([]*Slab, 0, maxMergedSlabs), l.slabs.merged...)...)
 }
 
-// FlushSome flushes up to n slabs, and returns how many.
-func (l *List) FlushSome(n int) int {
-	n = min(n, len(l.slabs.all))
-	if n > 0 {
-		l.flush(slices.Clone(l.slabs.all[len(l.slabs.all)-n:])...)
-	}
-	return n
-}
-
 // FlushAll moves all the runs that are in slabs into the tree.
-func (l *List) FlushAll() { l.FlushSome(maxSlabs) }
-
-// Flushed reports whether all the runs are in the tree.
-func (l *List) Flushed() bool { return len(l.slabs.all) == 0 }
+func (l *List) FlushAll() { l.flush(slices.Clone(l.slabs.all)...) }

@@ -71,7 +71,7 @@ func (r *Reader) Successor() Successor {
 	return Successor{From: from, In: cells}
 }
 
-// LiveFiles visits those of a Successor's files that are still live. It does not look in slabs. The file is reused.
+// LiveFiles visits those of a Successor's files that are still live. The file is reused.
 func (l *List) LiveFiles(s Successor, visit func(*File)) {
 	search := func(packed string) bool {
 		for run := range Each(packed) {
@@ -93,7 +93,7 @@ func (l *List) LiveFiles(s Successor, visit func(*File)) {
 // atOrBefore returns the newest run of a place's cell that is not after the place, or the zero Run. A file that was
 // committed there and is still live is in that run, since a run moves only whole, into the one before it.
 func (l *List) atOrBefore(at Place) (found Run) {
-	shared := List{pages: l.pages, highestWindow: l.highestWindow} // With a hint of its own, it may read a frozen list.
+	shared := List{pages: l.tree(), highestWindow: l.highestWindow} // With a hint of its own, it may read a frozen list.
 	for _, run := range shared.Around(at.Span(), 1, nil) {
 		if run.Position <= at.Position {
 			found = run

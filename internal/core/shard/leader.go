@@ -198,7 +198,7 @@ func (l *leader) cut() *proposal {
 	for _, decision := range l.dispatcher.TakeDecisions() {
 		requests = append(requests, request{command: decision})
 	}
-	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
 	}
 	l.owesEntry = false
