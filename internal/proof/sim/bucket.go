@@ -173,6 +173,11 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 	err := b.request(func() {
 		for _, path := range paths {
 			if b.loss().hidden[path] {
+				// The object comes back with the real store, but the request is judged like any other.
+				if !check.IsOwnRecord(root, path) {
+					b.w.reach("delete lost with the store")
+					b.w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
+				}
 				continue
 			}
 			if !check.IsOwnRecord(root, path) {

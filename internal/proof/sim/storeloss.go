@@ -3,6 +3,8 @@ package sim
 import (
 	"math"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/check"
 )
 
 // A storeLoss is a time in which the coordinators see an empty store, or one that was rolled back. What is put and
@@ -39,12 +41,14 @@ func (w *world) loseStore(age time.Duration) func() {
 			s.loss.revived[c.path] = c.deleted
 		}
 	}
+	start := w.now
 	unmarked := w.unmarkedExports()
 	for _, saved := range unmarked {
 		saved.unmarkedUntil = math.MaxInt64
 	}
 	return func() {
 		s.loss = nil
+		w.recordFault(&check.Fault{Kind: "store lost", Effect: check.Effect_EFFECT_STORE_LOSS}, start, 0)
 		for _, saved := range unmarked {
 			saved.unmarkedUntil = w.now
 		}
