@@ -67,13 +67,13 @@ func Remove(p *tampv1.Placement, names []string) (*tampv1.Placement, error) {
 	for _, name := range names {
 		switch m := next.Named(name); {
 		case m == nil:
-			return nil, fmt.Errorf("%w as %.64q; see tamp status", ErrNoMember, name)
+			return nil, fmt.Errorf("%w: %.64q; see tamp status", ErrNoMember, name)
 		case !m.IsRemoved():
 			m.State = tampv1.MemberState_MEMBER_STATE_LEAVING
 		}
 	}
 	if left, replicas := len(active(next)), len(p.Shards[0].Seats); left < replicas {
-		return nil, fmt.Errorf("that would leave %d of the members, and each shard needs %d, one for each replica. %s. Add a node first",
+		return nil, fmt.Errorf("that would leave %d of the members, and each shard needs %d, one for each replica, so add a node first. %s",
 			left, replicas, FixedReplicas)
 	}
 	return replanned(p, next), nil

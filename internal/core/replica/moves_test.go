@@ -259,6 +259,27 @@ func TestAHandoverEndsThoughAThirdMemberDiesAsTheHolderStops(t *testing.T) {
 	}
 }
 
+// A holder that crashed before its grant was on its disk would boot as the holder, beside the new one.
+func TestAGrantIsNotHeardOfBeforeItIsSynced(t *testing.T) {
+	w := running(t, 1, 3)
+	old, to := w.follower(), w.addSpares(1)
+	w.writing = 0
+	w.run(time.Second)
+	old.stalledUntil = w.now + time.Minute
+	w.assign(old.id, to.id)
+	w.tellAll()
+	w.run(time.Second)
+	if old.replica.Status().State != tampv1.ReplicaState_REPLICA_STATE_DEPARTED || to.replica.Request() == 0 {
+		t.Fatalf("the holder should have stopped, and the new one should still wait: %s", w.describe())
+	}
+	old.crash()
+	old.stalledUntil, w.writing = 0, 1
+	old.start()
+	if !w.runUntil(2*time.Second, func() bool { return to.replica.Status().Leader != 0 }) {
+		t.Errorf("the seat has not moved: %s", w.describe())
+	}
+}
+
 func TestALiveSeatStaysWhileAnotherIsDown(t *testing.T) {
 	w := running(t, 1, 3)
 	leader := w.leader()

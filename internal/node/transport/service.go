@@ -155,7 +155,7 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		}
 		return &wire.JoinResponse{Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: t.cfg.Addresses.Moves(), Placement: t.cfg.Addresses.Placement()}, nil
 	}
-	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; give --name the name of the member that this node replaces", request.Name)
+	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; if this node is new, run `tamp node add`, and otherwise give --name the name of the member that it replaces", request.Name)
 }
 
 // Identify implements wire.PeerServer.

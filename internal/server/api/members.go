@@ -34,7 +34,7 @@ func (s *Service) AddNodes(ctx context.Context, req *tampv1.AddNodesRequest) (*t
 		return nil, err
 	}
 	if req.Replicas != 0 && req.Replicas != genesis.Replicas {
-		return nil, conflict("each shard keeps %d of its replicas, however many members there are. %s", genesis.Replicas, placement.FixedReplicas)
+		return nil, conflict("the cluster's number of replicas is %d, however many members it has. %s", genesis.Replicas, placement.FixedReplicas)
 	}
 	nodes, err := s.describeNodes(ctx, req.Addresses)
 	if err != nil {

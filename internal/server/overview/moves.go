@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,7 +54,10 @@ func (c *cluster) describeMove(shard uint32, seat *tampv1.Seat) string {
 	if status == nil {
 		return text + ", which is down"
 	}
-	if doing := cmp.Or(find(status.Moving, shard), find(status.Shards, shard)).GetRecovery(); doing != "" {
+	if find(status.Shards, shard).GetState() == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+		return text + " (recovering it from the other replicas)"
+	}
+	if doing := find(status.Moving, shard).GetRecovery(); doing != "" {
 		return text + " (" + doing + ")"
 	}
 	return text
