@@ -6,8 +6,6 @@ import (
 	"testing"
 )
 
-var used []byte
-
 func TestAskingForHugePagesMakesLittleMemoryResident(t *testing.T) {
 	peakKiB := func() int64 {
 		var usage syscall.Rusage
@@ -16,9 +14,10 @@ func TestAskingForHugePagesMakesLittleMemoryResident(t *testing.T) {
 		}
 		return usage.Maxrss
 	}
+	runtime.GC() // Its own buffers come first.
 	// The heap now ends in pages that were used and are free, which is where a large block would start.
-	used = make([]byte, 32<<20)
-	used = nil
+	used := make([]byte, 32<<20)
+	runtime.KeepAlive(used)
 	runtime.GC()
 	before := peakKiB()
 	UseHugePages()
