@@ -21,10 +21,13 @@ var core = map[string][]string{
 	"internal/core/prefetch":  {},
 	"internal/core/flatmap":   {"internal/core/prefetch"},
 	"internal/core/runstore":  {"internal/core/prefetch", "internal/core/flatmap"},
-	"internal/core/catalog":   {"internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore"},
+	"internal/core/rules":     {"internal/core/runstore"},
+	"internal/core/garbage":   {"internal/core/prefetch", "internal/core/runstore"},
+	"internal/core/cluster":   {},
+	"internal/core/catalog":   {"internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster"},
 	"internal/core/level0":    {"internal/core/level0/wire"},
-	"internal/core/dispatch":  {"internal/core/runstore", "internal/core/catalog"},
-	"internal/core/batcher":   {"internal/core/catalog"},
+	"internal/core/dispatch":  {"internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
+	"internal/core/batcher":   {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":   {},
 	"internal/core/histogram": {},
 	"internal/core/idset":     {},
@@ -33,8 +36,8 @@ var core = map[string][]string{
 	"internal/core/placement": {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/recovery"},
-	"internal/core/shard":     {"internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
-	"internal/core/door":      {"internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
+	"internal/core/shard":     {"internal/core/rules", "internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
+	"internal/core/door":      {"internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing"}

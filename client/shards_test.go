@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -34,7 +34,7 @@ func startSpread(t *testing.T, config local.Config) *spread {
 	check(err)
 	t.Cleanup(func() { check(s.Close()) })
 	for i := 0; len(s.tables) < config.Nodes; i++ {
-		if name := fmt.Sprint("t", i); int(catalog.ShardOf(name, config.Shards)) == len(s.tables) {
+		if name := fmt.Sprint("t", i); int(rules.ShardOf(name, config.Shards)) == len(s.tables) {
 			_, err := s.Client.CreateTable(s.ctx, &tampv1.TableSpec{Name: name, Format: "text", MergeRule: events.GetMergeRule(), Policy: events.GetPolicy()})
 			check(err)
 			s.tables = append(s.tables, name)

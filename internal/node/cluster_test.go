@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -213,7 +214,7 @@ func (c *testCluster) check(nodes ...*testNode) {
 			c.eventually(n.member.Name+" answers a read", func() bool {
 				return n.Read(c.t.Context(), shard, func(state *catalog.Catalog) {
 					for _, name := range c.acknowledged {
-						if catalog.ShardOf(name, c.genesis.Shards) == shard && state.Table(name) == nil {
+						if rules.ShardOf(name, c.genesis.Shards) == shard && state.Table(name) == nil {
 							c.t.Errorf("%s has lost %s", n.member.Name, name)
 						}
 					}

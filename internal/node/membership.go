@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -231,8 +231,8 @@ func checkIdentity(identity *wire.Identity) error {
 		return fmt.Errorf("a shard has 1, 3 or 5 replicas, not %d", g.Replicas)
 	case int(g.Replicas) > members:
 		return fmt.Errorf("%d replicas need as many members, and there are %d", g.Replicas, members)
-	case g.Shards == 0 || g.Shards > catalog.MaxShards:
-		return fmt.Errorf("a cluster has 1 to %d shards, not %d", catalog.MaxShards, g.Shards)
+	case g.Shards == 0 || g.Shards > rules.MaxShards:
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", rules.MaxShards, g.Shards)
 	case placement.Stored(identity).Member(identity.Id) == nil:
 		return fmt.Errorf("it has no member %d", identity.Id)
 	case placement.Stored(identity).Member(identity.Id).IsRemoved():
@@ -246,7 +246,7 @@ func checkIdentity(identity *wire.Identity) error {
 	if g.Settings == nil {
 		return nil
 	}
-	return catalog.CheckSettings(g.Settings)
+	return rules.CheckSettings(g.Settings)
 }
 
 func checkMember(m *tampv1.Member, earlier []*tampv1.Member) error {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -128,7 +129,7 @@ func TestBadGenesisIsRefused(t *testing.T) {
 		"even replicas":    func(i *wire.Identity) { i.Genesis.Replicas = 2 },
 		"too few members":  func(i *wire.Identity) { i.Genesis.Replicas = 5 },
 		"no shards":        func(i *wire.Identity) { i.Genesis.Shards = 0 },
-		"too many shards":  func(i *wire.Identity) { i.Genesis.Shards = catalog.MaxShards + 1 },
+		"too many shards":  func(i *wire.Identity) { i.Genesis.Shards = rules.MaxShards + 1 },
 		"not a member":     func(i *wire.Identity) { i.Id = 4 },
 		"ids out of order": func(i *wire.Identity) { slices.Reverse(i.Genesis.Members) },
 		"shared name":      func(i *wire.Identity) { i.Genesis.Members[2].Name = "n2" },

@@ -2,6 +2,8 @@
 package wire
 
 import (
+	fmt "fmt"
+
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -65,4 +67,16 @@ func (x *Command) TableID() TableID {
 func (x *Outcome) RoughSize() int {
 	return 256 + len(x.GetPackedInputs()) + len(x.GetVerdict().GetReason()) +
 		len(x.GetLease().GetTable().GetFormatOptions()) + len(x.GetTable().GetSpec().GetFormatOptions())
+}
+
+// Refuse returns the outcome of a command that was not carried out.
+func Refuse(code tampv1.RefusalCode, format string, args ...any) *Outcome {
+	return &Outcome{Refusal: &tampv1.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}}
+}
+
+// Throttle returns the outcome of a command that should be sent again after a while.
+func Throttle(retryAfterMs uint64, format string, args ...any) *Outcome {
+	outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, format, args...)
+	outcome.Refusal.RetryAfterMs = retryAfterMs
+	return outcome
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -91,10 +92,10 @@ func (c *Claims) Needed(ctx context.Context, fresh bool) (func(path string) erro
 	c.last.Store(now)
 
 	shared := slices.ContainsFunc(holds, func(h *wire.BackupHold) bool { return h.Cluster != c.genesis.GetClusterId() })
-	own := incarnations[max(0, slices.Index(incarnations, catalog.FirstIncarnation(c.genesis, c.id))):]
+	own := incarnations[max(0, slices.Index(incarnations, rules.FirstIncarnation(c.genesis, c.id))):]
 	return func(path string) error {
 		if shared {
-			if name, ok := catalog.ParsePath(settings.GetRoot(), path); !ok || !slices.Contains(own, name.Incarnation) {
+			if name, ok := rules.ParsePath(settings.GetRoot(), path); !ok || !slices.Contains(own, name.Incarnation) {
 				return errShared
 			}
 		}

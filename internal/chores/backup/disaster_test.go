@@ -17,7 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -170,7 +170,7 @@ func (r *rig) stored() []string {
 		must(r.t, err)
 		for _, object := range page {
 			after = object.Path
-			if _, isData := catalog.ParsePath("tamp", after); isData {
+			if _, isData := rules.ParsePath("tamp", after); isData {
 				paths = append(paths, after)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -130,8 +130,8 @@ func TestEachShardHasAFolderOfItsOwn(t *testing.T) {
 	r.write(r.createTables(12), 1)
 	owners := map[uint32]uint32{}
 	for _, path := range r.stored() {
-		name, _ := catalog.ParsePath("tamp", path)
-		shard := catalog.ShardOfTableID(name.Table)
+		name, _ := rules.ParsePath("tamp", path)
+		shard := rules.ShardOfTableID(name.Table)
 		if owner, taken := owners[name.Incarnation]; taken && owner != shard {
 			t.Fatalf("%s, of shard %d, is in the folder of shard %d", path, shard, owner)
 		}

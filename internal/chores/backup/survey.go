@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -50,7 +51,7 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
 		if size, known := sizes[object.Path]; known && size == uint64(object.Bytes) {
 			sizes[object.Path] = 0
-		} else if _, ours := catalog.ParsePath(v.root, object.Path); ours && !known {
+		} else if _, ours := rules.ParsePath(v.root, object.Path); ours && !known {
 			s.Unknown = append(s.Unknown, object)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 )
 
 const copyingPrefix = "copying-"
@@ -16,7 +17,7 @@ var ErrNoTable = errors.New("has no table")
 
 // LoadTable reads one table of a complete backup. That takes its whole shard into memory for a moment.
 func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (*catalog.Image, error) {
-	c, err := v.Load(ctx, in, catalog.ShardOf(name, in.Shards))
+	c, err := v.Load(ctx, in, rules.ShardOf(name, in.Shards))
 	if err != nil {
 		return nil, err
 	}

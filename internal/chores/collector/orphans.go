@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -44,12 +45,12 @@ func NewSeen(root string) *Seen {
 
 // Add takes any path, and ignores one that Tamp cannot have named.
 func (s *Seen) Add(path string) {
-	if name, ok := catalog.ParsePath(s.root, path); ok {
+	if name, ok := rules.ParsePath(s.root, path); ok {
 		s.add(path, name)
 	}
 }
 
-func (s *Seen) add(path string, name catalog.ObjectName) {
+func (s *Seen) add(path string, name rules.ObjectName) {
 	s.paths = append(s.paths, path)
 	s.tables[name.Table] = struct{}{}
 }
@@ -75,7 +76,7 @@ func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, afte
 		}
 		for _, object := range page {
 			after = object.Path
-			if name, ok := catalog.ParsePath(s.root, after); ok && catalog.ShardOfTableID(name.Table) == shard {
+			if name, ok := rules.ParsePath(s.root, after); ok && rules.ShardOfTableID(name.Table) == shard {
 				s.add(after, name)
 				s.sizes[after] = object.Bytes
 			} else if ok {
@@ -106,7 +107,7 @@ func (c *collector) judge(ctx context.Context, seen *Seen) (sweep *catalog.Sweep
 func (c *collector) ofWholeTables(ctx context.Context, store Store, seen *Seen, sweep *catalog.Sweep, orphans []string) []string {
 	whole := map[catalog.TableID]bool{}
 	return slices.DeleteFunc(orphans, func(orphan string) bool {
-		name, _ := catalog.ParsePath(seen.root, orphan)
+		name, _ := rules.ParsePath(seen.root, orphan)
 		if _, judged := whole[name.Table]; !judged {
 			unseen := map[string]uint64{}
 			for f := range sweep.Image(name.Table).LiveFiles {
@@ -219,7 +220,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	for _, table := range due {
 		v, began := s.visits[table], s.env.Now()
 		for after, more := "", true; more; more = after != "" {
-			if after, err = seen.list(ctx, store, catalog.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
+			if after, err = seen.list(ctx, store, rules.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
 				err = s.deleteOrphans(ctx, store, seen)
 				seen = NewSeen(root)
 			}

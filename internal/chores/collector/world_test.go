@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -259,7 +260,7 @@ type held struct {
 }
 
 func heldOf(o *wire.Outcome) held {
-	return held{o.Lease.Token, catalog.Prefix(o.Root, catalog.TableID(o.TableId), o.Lease.Token)}
+	return held{o.Lease.Token, rules.Prefix(o.Root, catalog.TableID(o.TableId), o.Lease.Token)}
 }
 
 func (w *world) beginIngest(table string) held {
@@ -294,7 +295,7 @@ func (w *world) commit(l held, rows uint64, paths ...string) {
 	for _, path := range paths {
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows, Checksum: new(uint32(soundChecksum))}}})
 	}
-	w.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+	w.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 }
 
 func (w *world) ingest(table string, files int) (paths []string) {

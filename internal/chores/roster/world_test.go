@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -268,10 +269,10 @@ func (c *cluster) status() *tampv1.ShardStatus {
 
 // commit uploads one file under a lease, and commits it with so many rows.
 func (c *cluster) commit(lease *wire.Outcome, rows uint64) (path string) {
-	path = catalog.Prefix(lease.Root, catalog.TableID(lease.TableId), lease.Lease.Token) + "f"
+	path = rules.Prefix(lease.Root, catalog.TableID(lease.TableId), lease.Lease.Token) + "f"
 	c.store.with(func() { c.store.disk[path] = []byte("rows") })
 	req := &tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: path, Bytes: 4, Rows: rows}}}}}
-	c.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+	c.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 	return path
 }
 

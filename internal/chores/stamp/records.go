@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -56,7 +57,7 @@ func revocationName(c *tampv1.Credential) string {
 
 // NoteExport makes the store say whether a table is exported, as the table does.
 func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
-	path := r.exports(catalog.ShardOfTableID(catalog.TableID(table.GetId()))) + exportName(table.GetId(), table.GetSpec().GetName())
+	path := r.exports(rules.ShardOfTableID(catalog.TableID(table.GetId()))) + exportName(table.GetId(), table.GetSpec().GetName())
 	if table.GetExported() {
 		return putEmpty(ctx, r.Store, path)
 	}

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -211,7 +211,7 @@ func explain(err error) error {
 func (r *reader) table(name string) (*Table, error) {
 	t := r.byName[name]
 	if t == nil {
-		if err := catalog.CheckTableName(name); err != nil {
+		if err := rules.CheckTableName(name); err != nil {
 			return nil, err
 		}
 		t = &Table{Name: name, Line: r.number}
@@ -221,7 +221,7 @@ func (r *reader) table(name string) (*Table, error) {
 }
 
 func (r *reader) addSpec(spec *tampv1.TableSpec) error {
-	if err := catalog.Check(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
+	if err := rules.Check(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
 		return err
 	}
 	t, err := r.table(spec.GetName())
@@ -243,7 +243,7 @@ func (r *reader) addState(line *Line) error {
 	t.Retention = cmp.Or(line.GetRetention(), t.Retention)
 	if s := line.GetSequence(); s != nil {
 		t.Sequences = append(t.Sequences, s)
-		return catalog.CheckSequence(s)
+		return rules.CheckSequence(s)
 	}
 	return nil
 }
@@ -271,5 +271,5 @@ func (r *reader) addRun(line *Line) error {
 	}
 	encoded, err := run.MarshalVT()
 	t.Runs = append(t.Runs, Run{Line: r.number, Files: len(run.GetFiles()), encoded: encoded})
-	return cmp.Or(catalog.CheckImportedRun(run), catalog.CheckOutsideRoot(r.root, run), err)
+	return cmp.Or(rules.CheckImportedRun(run), rules.CheckOutsideRoot(r.root, run), err)
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -214,7 +214,7 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 			known, skipTo := sift(e)
 			// Some stores list a folder as an empty object.
 			if after = max(e.Path, skipTo); !known && !strings.HasSuffix(e.Path, "/") {
-				name, _ := catalog.ParsePath(v.Root, e.Path)
+				name, _ := rules.ParsePath(v.Root, e.Path)
 				others[uint64(name.Table)] = append(others[uint64(name.Table)], e.Path)
 			}
 		}

@@ -9,7 +9,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const defaultFanIn = 10
+const (
+	defaultFanIn = 10
+	// The limits of a shard.
+	maxTables       = 1_000_000
+	maxShardFormats = 256
+)
 
 // Apply fills these in, so a log replays the same only while they stay as they are.
 var (
@@ -49,12 +54,12 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 	t := c.byName[spec.GetName()]
 	switch {
 	case t != nil && !proto.Equal(t.spec, spec):
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
 	case t == nil && c.formats[spec.GetFormat()] == 0 && len(c.formats) >= maxShardFormats:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "tables already have %d formats, which is the limit", maxShardFormats)
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "tables already have %d formats, which is the limit", maxShardFormats)
 	case t == nil:
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), spec)
@@ -88,7 +93,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 			return &wire.Outcome{Table: t.Info()}
 		}
 	}
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND,
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND,
 		"table %q has no job %d: it may have ended", req.GetTable(), req.GetJob())
 }
 
@@ -121,7 +126,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 		t.revision++
 	}
 	if req.GetSuspendCredentials() {
-		c.suspendCredentials()
+		c.credentials.Suspend(c.Incarnation())
 	}
 	return &wire.Outcome{}
 }

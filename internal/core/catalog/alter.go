@@ -2,14 +2,11 @@ package catalog
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,38 +15,7 @@ const (
 	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
 	maxForcedMerges = 64
 	maxRecentAlters = 8
-	// A thousand years.
-	maxRetentionSeconds = 1000 * 366 * 24 * 3600
 )
-
-func removesRows(req *tampv1.AlterTableRequest) bool {
-	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil
-}
-
-func checkAlter(req *tampv1.AlterTableRequest) error {
-	if removesRows(req) && req.GetId() == 0 {
-		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
-	}
-	if r := req.GetRetention(); r.GetSeconds() == 0 && r.GetCutoff() != 0 {
-		return errors.New("the retention has a cutoff and no length")
-	}
-	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
-		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
-		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
-		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
-		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
-		checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
-}
-
-func checkCells(cells *tampv1.Cells) error {
-	if cells == nil {
-		return nil
-	}
-	if minWindow, maxWindow := runstore.WindowsOf(cells); minWindow > maxWindow {
-		return fmt.Errorf("the min window, %d, is above the max window, %d", minWindow, maxWindow)
-	}
-	return checkText("a partition", cells.GetPartition(), maxLabelBytes)
-}
 
 // alterTable carries out all of a request or none.
 func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
@@ -70,14 +36,14 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 		}
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q was altered or replaced after this request was made: look at it again, and repeat the change if it is still wanted", req.GetTable())
 	}
 	if req.GetMerge() != nil && spec.GetPolicy().GetOwnPlanner() {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q takes its jobs from its engine's own planner, so submit them there", req.GetTable())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q takes its jobs from its engine's own planner, so submit them there", req.GetTable())
 	}
 	if exported && !deletingPaused {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
 	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {

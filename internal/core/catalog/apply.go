@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/prefetch"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -88,7 +89,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.checkpointBefore(timeMs)
 	c.timeMs = max(c.timeMs, timeMs)
 	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
-	c.verdicts.forget(c.timeMs-int64(c.settings.GetVerdictMemoryMs()), &c.blocks)
+	c.verdicts.forget(c.timeMs-int64(c.Settings().GetVerdictMemoryMs()), &c.blocks)
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()
 	c.tidyBudget = tidyRunsPerEntry
@@ -137,11 +138,11 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_Reincarnate:
 		return c.reincarnate(op.Reincarnate)
 	case *wire.Command_CreateCredential:
-		return c.createCredential(op.CreateCredential)
+		return c.credentials.Create(op.CreateCredential, c.LostHistory())
 	case *wire.Command_CopyCredential:
-		return c.copyCredential(op.CopyCredential)
+		return c.credentials.Copy(op.CopyCredential)
 	case *wire.Command_RevokeCredential:
-		return c.revokeCredential(op.RevokeCredential.GetName())
+		return c.credentials.Revoke(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:
 		return c.createUnlessDropped(op.CreateTable)
 	case *wire.Command_AlterTable:
@@ -161,22 +162,17 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_Place:
 		return c.place(op.Place)
 	case *wire.Command_CopyCluster:
-		return c.copyCluster(op.CopyCluster)
+		return c.setCluster(c.cluster.Merge(op.CopyCluster, c.shard))
 	case *wire.Command_Configure:
 		return c.configure(op.Configure.GetSettings())
 	}
-	if isTrial(cmd) {
+	if rules.IsTrial(cmd) {
 		return c.applyTrial(cmd)
 	}
 	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
 	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
 }
 
-// Refuse returns the outcome of a command that was not carried out.
-func Refuse(code tampv1.RefusalCode, format string, args ...any) *wire.Outcome {
-	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}}
-}
-
 func noTable(name string) *wire.Outcome {
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,12 +16,10 @@ const (
 	// BackupShard holds the register of backups.
 	BackupShard = 0
 
-	minBackupEveryMs = 1000
 	// A backup holds every file that it names, so the first one leaves time for the first files to be merged.
 	firstBackupAfterMs = 5 * 60_000
-	maxBackupsKept     = 1000
 	// The rest is room for backups that are inherited, restored from or being deleted.
-	maxBackupHolds = 2 * maxBackupsKept
+	maxBackupHolds = 2 * rules.MaxBackupsKept
 )
 
 type backups struct {
@@ -74,24 +73,6 @@ func findHold(holds []*wire.BackupHold, number uint64) (int, bool) {
 	return slices.BinarySearchFunc(holds, number, func(h *wire.BackupHold, n uint64) int { return cmp.Compare(h.Number, n) })
 }
 
-func checkBackupStep(step *wire.BackupStep) error {
-	if _, known := wire.BackupStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.BackupStep_KIND_UNSPECIFIED {
-		return fmt.Errorf("backup step %d is unknown", step.GetKind())
-	}
-	if step.GetKind() == wire.BackupStep_KIND_BEGIN && (step.GetRequest() == 0 || step.GetWallMs() <= 0) {
-		return errors.New("a backup needs a request number, and a clock that is set")
-	}
-	return checkText("the reason", step.GetReason(), maxReasonBytes)
-}
-
-func checkBackupSettings(s *tampv1.Settings) error {
-	if every := s.GetBackupEveryMs(); every != 0 && every < minBackupEveryMs {
-		return fmt.Errorf("the time between backups is %d ms, and the least is %d", every, minBackupEveryMs)
-	}
-	return cmp.Or(atMost("the time between backups in ms", s.GetBackupEveryMs(), maxDurationMs),
-		atMost("the number of backups kept", s.GetBackupsKept(), maxBackupsKept))
-}
-
 // backupStep is safe against any delay or repetition: numbers only rise, and states only move forward.
 // At worst a very late begin makes one more backup.
 func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
@@ -106,7 +87,7 @@ func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
 		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
 	case step.Kind == wire.BackupStep_KIND_FIRST_DATA:
 		if b.Last == 0 {
-			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.settings.GetBackupEveryMs()))
+			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.Settings().GetBackupEveryMs()))
 		}
 	case step.Kind == wire.BackupStep_KIND_FOLLOW:
 		c.followRegister(step)
@@ -127,18 +108,18 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	b := c.backups.Backups
 	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return h.Request == step.Request })
 	switch {
-	case c.settings.GetStore().GetEndpoint() == "":
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
+	case c.Settings().GetStore().GetEndpoint() == "":
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
 	case b.FailedRequest == step.Request:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, "see the coordinators' logs"))
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, "see the coordinators' logs"))
 	case i >= 0:
 		return &wire.Outcome{Backup: withoutCounters(b.Holds[i])}
 	case RunningBackup(b) != nil:
-		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "another backup is running")
+		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "another backup is running")
 		refusal.Refusal.RetryAfterMs = 500
 		return refusal
 	case len(b.Holds) >= maxBackupHolds:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
 	}
 	b = clone(b)
 	c.backups.Backups = b
@@ -221,7 +202,7 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 	}
 	s.BackupFailure = c.backups.Failure
 	if from := c.backups.ScheduleMs; from > 0 {
-		s.BackupDueUnixMs = uint64(from) + c.settings.GetBackupEveryMs()
+		s.BackupDueUnixMs = uint64(from) + c.Settings().GetBackupEveryMs()
 	}
 	for _, h := range c.backups.Holds {
 		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
@@ -233,21 +214,21 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 // Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
 // that backup's own among them, so the new cluster does not break the backups that it descends from.
 func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
-	incarnation := FirstIncarnation(genesis, c.shard)
+	incarnation := rules.FirstIncarnation(genesis, c.shard)
 	if slices.Contains(c.incarnations, incarnation) {
 		return errors.New("the new incarnation is one that the old cluster had; init again with another")
 	}
-	settings := overlay(c.settings, genesis.GetSettings())
-	if settings.GetRoot() != c.settings.GetRoot() {
-		return fmt.Errorf("the backup names files under the root %q, not %q", c.settings.GetRoot(), settings.GetRoot())
+	settings := overlay(c.cluster.Settings, genesis.GetSettings())
+	if settings.GetRoot() != c.Settings().GetRoot() {
+		return fmt.Errorf("the backup names files under the root %q, not %q", c.Settings().GetRoot(), settings.GetRoot())
 	}
 	// Stamps are kept under the id of the cluster, which is a new one.
-	c.settings, c.stamps = settings, nil
+	c.cluster.Settings, c.stamps = settings, nil
 	c.placement = nil // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
-	for _, old := range c.credentials.GetCredentials() {
+	for _, old := range c.credentials.List.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {
-			c.revokeCredential(old.Name)
+			c.credentials.Revoke(old.Name)
 		}
 	}
 	b := clone(c.backups.Backups)

@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A backedUp is a catalog with a store and one table, whose id is MaxShards.
+// A backedUp is a catalog with a store and one table, whose id is rules.MaxShards.
 type backedUp struct {
 	*Catalog
 	calls uint64
@@ -48,9 +49,9 @@ func (c *backedUp) end(number uint64) (longest time.Duration) {
 func resultOf(lease *tampv1.Lease, runs int, rows uint64) *wire.Command {
 	req := &tampv1.CommitRequest{Token: lease.GetToken()}
 	for i := range runs {
-		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint(Prefix("tamp", MaxShards, req.Token), i, ".sst"), Bytes: 1, Rows: rows}}})
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint(rules.Prefix("tamp", rules.MaxShards, req.Token), i, ".sst"), Bytes: 1, Rows: rows}}})
 	}
-	return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 }
 
 func (c *backedUp) beginIngest(runs int) *wire.Command {
@@ -60,12 +61,12 @@ func (c *backedUp) beginIngest(runs int) *wire.Command {
 // beginJob returns nil if the runs are not free.
 func (c *backedUp) beginJob(positions []Position) *wire.Command {
 	c.calls++
-	grant := c.do(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: wire.Convert[uint64](positions), Session: 1, Call: c.calls}}})
+	grant := c.do(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: rules.MaxShards, Positions: wire.Convert[uint64](positions), Session: 1, Call: c.calls}}})
 	if grant.GetLease() == nil {
 		return nil
 	}
 	var rows uint64
-	for _, run := range Unpack(grant.GetPackedInputs(), "tamp", MaxShards) {
+	for _, run := range Unpack(grant.GetPackedInputs(), "tamp", rules.MaxShards) {
 		rows += run.Files[0].Rows
 	}
 	return resultOf(grant.GetLease(), 1, rows)
@@ -73,7 +74,7 @@ func (c *backedUp) beginJob(positions []Position) *wire.Command {
 
 func liveIn(c *Catalog) (paths map[string]bool, positions []Position) {
 	paths = map[string]bool{}
-	c.TableByID(MaxShards).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	c.TableByID(rules.MaxShards).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		paths[run.Files[0].Path], positions = true, append(positions, Position(run.Position))
 		return true
 	})
@@ -96,7 +97,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			_, positions := liveIn(c.Catalog)
 			switch n := random.IntN(10); {
 			case step == 120:
-				c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}})
+				c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards}}})
 			case n < 2 && step < 120:
 				pending = append(pending, c.beginIngest(3))
 			case n < 5 && len(positions) > 2:
@@ -135,7 +136,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			}
 			c.Catalog = reloaded(t, c.Catalog)
 
-			table, want, kept := c.TableByID(MaxShards), map[string]bool{}, map[string]bool{}
+			table, want, kept := c.TableByID(rules.MaxShards), map[string]bool{}, map[string]bool{}
 			live, _ := liveIn(c.Catalog)
 			for _, paths := range named {
 				maps.Copy(want, paths)
@@ -149,7 +150,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			}
 			// Nothing is collected here, so a file that the table has forgotten has leaked.
 			maps.Copy(everLive, live)
-			if lost := c.Sweep([]TableID{MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
+			if lost := c.Sweep([]TableID{rules.MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
 				t.Fatalf("seed %d, step %d: %v are neither live, kept nor garbage", seed, step, lost)
 			}
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,8 +24,6 @@ import (
 // may not refuse a result. Admission holds back blocks instead.
 
 const (
-	// MaxBlockTokens is the most tokens in a block.
-	MaxBlockTokens = 8192
 	// A block lasts this many times as long as a lease, so that a slow writer seldom needs a new one.
 	blockLeases = 4
 )
@@ -112,18 +110,11 @@ func (c *Catalog) isUnspent(counter uint64) bool {
 	return c.leases.find(counter) == nil && c.verdicts.lookUp(counter).end() == endUnknown
 }
 
-func checkTakeBlock(req *tampv1.TakeBlockRequest) error {
-	if req.GetCount() == 0 {
-		return errors.New("a block needs at least one token")
-	}
-	return atMost("the number of a block's tokens", req.GetCount(), MaxBlockTokens)
-}
-
 func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Outcome {
 	if req.GetShard() != c.shard {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the cluster has no shard %d", req.GetShard())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the cluster has no shard %d", req.GetShard())
 	}
-	durationMs := int64(c.settings.GetLeaseMs())
+	durationMs := int64(c.Settings().GetLeaseMs())
 	b := &block{
 		counter: c.lastCounter + 1, tokens: req.GetCount(), unspent: req.GetCount(),
 		owner: owner, durationMs: durationMs, deadlineMs: c.timeMs + blockLeases*durationMs,
@@ -297,7 +288,7 @@ func (s *blockSet) save() (saved []*wire.SavedBlock) {
 func (c *Catalog) loadBlocks(blocks []*wire.SavedBlock) error {
 	for _, saved := range blocks {
 		b := &block{
-			counter: saved.GetCounter(), tokens: min(saved.GetTokens(), MaxBlockTokens), owner: saved.GetOwner(),
+			counter: saved.GetCounter(), tokens: min(saved.GetTokens(), rules.MaxBlockTokens), owner: saved.GetOwner(),
 			durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
 		}
 		if b.counter >= c.lastCounter || c.lastCounter-b.counter < uint64(b.tokens) || c.lastCounter == math.MaxUint64 {

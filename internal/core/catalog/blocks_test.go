@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -11,7 +12,7 @@ import (
 func (c *backedUp) takeTokens(count uint32) (leases []*tampv1.Lease) {
 	block := c.do(&wire.Command{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: count}}}).GetLease().GetToken()
 	for i := range uint64(count) {
-		leases = append(leases, &tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: block.Counter + 1 + i, TableId: MaxShards}})
+		leases = append(leases, &tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: block.Counter + 1 + i, TableId: rules.MaxShards}})
 	}
 	return leases
 }

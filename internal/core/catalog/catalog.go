@@ -1,9 +1,9 @@
 package catalog
 
 import (
-	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -40,11 +40,9 @@ type Catalog struct {
 	shard uint32
 	// The last is the current one.
 	incarnations []uint32
-	settings     *tampv1.Settings
-	// The version of the cluster record that the settings came from.
-	clusterVersion uint64
-	credentials    *tampv1.CredentialList
-	timeMs         int64
+	cluster      cluster.Record
+	credentials  cluster.Credentials
+	timeMs       int64
 	// The clock by which runs age: shard time, and the time for which the shard was idle.
 	ageMs int64
 	// When files last became garbage.
@@ -54,7 +52,6 @@ type Catalog struct {
 	lastJob                JobID
 	starts                 *wire.Starts // Replaced, never changed.
 	totals                 *wire.Totals
-	level                  uint32
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
 	divergence     *wire.Divergence  // Replaced, never changed.
@@ -119,10 +116,8 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
-		settings:       overlay(defaultSettings, settings),
-		clusterVersion: 1,
+		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: wire.BaseLevel},
 		totals:         &wire.Totals{},
-		level:          wire.BaseLevel,
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},
@@ -142,11 +137,6 @@ func (c *Catalog) Observe(o Observer) {
 	if o == nil {
 		c.observer = nobody{}
 	}
-}
-
-// ShardOf returns the shard that holds a table.
-func ShardOf(table string, shards uint32) uint32 {
-	return uint32(xxhash.Sum64String(table) % uint64(shards))
 }
 
 // Shard returns the number of the shard whose state this is.
@@ -171,7 +161,7 @@ func (c *Catalog) HasDeadline() bool {
 func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnations)-1] }
 
 // Settings returns the settings in force. They must not be changed.
-func (c *Catalog) Settings() *tampv1.Settings { return c.settings }
+func (c *Catalog) Settings() *tampv1.Settings { return c.cluster.Settings }
 
 // Table returns the table of that name, or nil.
 func (c *Catalog) Table(name string) *Table { return c.byName[name] }

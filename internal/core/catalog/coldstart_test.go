@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,7 +17,7 @@ func recordLives(c *Catalog, lives ...uint64) {
 func abandonIngest(c *Catalog) string {
 	o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 	applyOne(c, &wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: o.Lease.Token}}})
-	return Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "file"
+	return rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "file"
 }
 
 func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {

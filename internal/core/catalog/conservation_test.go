@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -25,7 +26,7 @@ func TestAFileKeepsEveryMixOfItsOptionalFields(t *testing.T) {
 		if mix&8 != 0 {
 			f.Tombstones = new(uint64(3))
 		}
-		packed := string(appendRuns(nil, []*tampv1.Run{{Files: []*tampv1.File{f}}}, 0))
+		packed := rules.PackImported([]*tampv1.Run{{Files: []*tampv1.File{f}}}...)
 		if got := Unpack(packed, "", 0)[0].GetFiles()[0]; !proto.Equal(got, f) {
 			t.Errorf("{%v} came back as {%v}", f, got)
 		}
@@ -57,7 +58,7 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 			if digests[1] != 0 {
 				f.ColumnDigest = &digests[1]
 			}
-			return new(sumRuns(string(appendRuns(nil, []*tampv1.Run{{Files: []*tampv1.File{f}}}, 0))))
+			return new(sumRuns(rules.PackImported([]*tampv1.Run{{Files: []*tampv1.File{f}}}...)))
 		}
 		job := &Job{Table: &Table{}}
 		if fault := checkConservation(job, side(c.in), side(c.out), wire.Drops{}); (fault == nil) != c.valid {

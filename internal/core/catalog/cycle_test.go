@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -43,7 +44,7 @@ func (c *cycle) result(token *tampv1.Token, table TableID, window int64, rows ui
 
 func (c *cycle) run(token *tampv1.Token, table TableID, window int64, rows uint64) *tampv1.Run {
 	file := &tampv1.File{
-		Path: Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
+		Path: rules.Prefix("tamp", table, token) + fmt.Sprintf("%028x.sst", c.random.Uint64()), Bytes: rows << 10, Rows: rows,
 		MinKey: slices.Repeat([]byte("a"), 48), MaxKey: slices.Repeat([]byte("z"), 48), Digest: &rows,
 	}
 	return &tampv1.Run{Partition: "tenant-0042/eu-west", Window: window, Files: []*tampv1.File{file}}
@@ -173,7 +174,7 @@ func BenchmarkBulkIngest(b *testing.B) {
 			for first := 0; first < b.N; first += 5000 {
 				req := &tampv1.CommitRequest{Token: c.apply(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})[0].GetLease().GetToken()}
 				for i := first; i < min(b.N, first+5000); i++ {
-					req.Runs = append(req.Runs, c.run(req.Token, MaxShards, int64(i/perCell), 1000))
+					req.Runs = append(req.Runs, c.run(req.Token, rules.MaxShards, int64(i/perCell), 1000))
 				}
 				c.apply(commitOf(req))
 			}

@@ -51,7 +51,7 @@ func flagBits(flags ...bool) (word uint64) {
 
 func (t *tableState) digest() uint64 {
 	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
-		t.runs.Digest(), t.producerSum, t.garbage.sum, t.garbage.collected, t.garbage.files, t.garbage.heldFiles, t.unneeded.files,
+		t.runs.Digest(), t.producerSum, t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
 		uint64(len(t.kept)), uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }
 
@@ -79,7 +79,7 @@ func (c *Catalog) Digest() uint64 {
 	c.visitChanged()
 	d := &c.digests
 	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
-		c.lastTable, uint64(c.lastJob), c.lastCounter, c.clusterVersion, c.credentials.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
+		c.lastTable, uint64(c.lastJob), c.lastCounter, c.cluster.Version, c.credentials.List.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
 }
 
 // checkpointBefore precedes an entry with this time.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,7 +50,7 @@ func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
 	} {
 		applyOne(c, &wire.Command{Op: &wire.Command_Divergence{Divergence: step.found}})
 		c = reloaded(t, c)
-		due, orphans := c.DueGarbage(1), c.Sweep([]TableID{MaxShards}).Orphans([]string{"tamp/00000001/64/1-orphan"})
+		due, orphans := c.DueGarbage(1), c.Sweep([]TableID{rules.MaxShards}).Orphans([]string{"tamp/00000001/64/1-orphan"})
 		if (len(due) > 0) != step.deleting || (len(orphans) > 0) != step.deleting {
 			t.Errorf("after %v, %d tables have garbage due, and the orphans are %v", step.found, len(due), orphans)
 		}

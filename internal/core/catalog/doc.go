@@ -23,12 +23,13 @@
 //
 // # Where things are
 //
-//   - apply.go begins each entry, and hands out its commands. limits.go and result.go check them beforehand.
+//   - apply.go begins each entry, and hands out its commands, which package rules has checked. prefetch.go looks ahead at them.
 //   - lease.go, blocks.go and verdicts.go are the life of a token.
 //   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
 //   - job.go, merge.go and trouble.go hold runs for workers.
 //   - Package runstore holds a table's runs. live.go works out what their records say, and marks.go drops them.
-//   - garbage.go, kept.go, due.go and sweep.go say what may be deleted.
+//   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go say what may be deleted.
+//   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
 //   - image.go, listing.go and history.go serve readers.
 //   - snapshot.go and load.go save and load the state, and upgrade.go reads that of the first release.
 package catalog

@@ -3,12 +3,14 @@ package catalog
 import (
 	"slices"
 	"sort"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
 )
 
 // Moves stop where a run would pass these, so that one import can always take it.
 const (
-	maxRunFiles       = maxCommitFiles
-	maxRunPackedBytes = MaxCommandBytes * 5 / 8
+	maxRunFiles       = rules.MaxCommitFiles
+	maxRunPackedBytes = rules.MaxCommandBytes * 5 / 8
 )
 
 // A draft is a run of a merge, unpacked so that its files can change.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,7 +19,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 	name := req.GetSpec().GetName()
 	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
 	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
-		outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
+		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
 		return outcome
 	}
@@ -30,7 +31,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t := c.tables.Get(TableID(req.GetId()))
 	if t == nil || t.spec.GetName() != req.GetTable() {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
 	outcome := &wire.Outcome{Table: t.Info()}
 	if t.dropped {
@@ -43,7 +44,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	}
 	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
 	if t.deletingPaused {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
 	c.cancelIn(t, func(Span) bool { return true })
@@ -71,10 +72,10 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (c *Catalog) noteIfSpent(t *Table) {
-	left := t.garbage.files + t.unneeded.files + uint64(len(t.kept)+len(t.runs.Marks)+t.pins.Len())
+	left := t.garbage.Totals().Files + t.unneeded.Totals().Files + uint64(len(t.kept)+len(t.runs.Marks)+t.pins.Len())
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
-		t.forgetMs = c.timeMs + int64(c.settings.GetVerdictMemoryMs())
+		t.forgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())
 		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
 	}
 }
@@ -100,7 +101,7 @@ func (c *Catalog) forgetSpentTables() {
 
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
 func (c *Catalog) forgotten(id TableID) bool {
-	return c.tables.Get(id) == nil && ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
+	return c.tables.Get(id) == nil && rules.ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
@@ -109,7 +110,7 @@ func (c *Catalog) imageOf(id TableID) *Image {
 		return t.Image()
 	}
 	if c.forgotten(id) {
-		return &Image{tableState{folder: folder{c.settings.GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
+		return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
 	}
 	return nil
 }

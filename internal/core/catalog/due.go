@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -72,9 +73,8 @@ func (c *Catalog) DueGarbage(limit int) []*Garbage {
 // garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
 func (t *Table) garbageBlocked() bool {
 	if pin, pinned := t.pins.Min(); pinned && !t.deletingPaused {
-		for _, body := range t.garbage.records {
-			return parseGarbage(body).stamp >= pin
-		}
+		oldest, ok := t.garbage.Oldest()
+		return ok && oldest.Stamp >= pin
 	}
 	return t.deletingPaused
 }
@@ -117,14 +117,14 @@ func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
-func (g *Garbage) isDue(r garbageRecord) bool {
-	return r.removedMs <= g.dueBeforeMs && r.stamp < g.oldestPin
+func (g *Garbage) isDue(r garbage.Record) bool {
+	return r.RemovedMs <= g.dueBeforeMs && r.Stamp < g.oldestPin
 }
 
 // Due yields, in order, the removals whose delay has passed and that no pin holds.
 func (g *Garbage) Due(yield func(Removal) bool) {
-	for number, body := range g.image.garbage.records {
-		if r := parseGarbage(body); !g.isDue(r) || !yield(g.removal(number, r)) {
+	for number, body := range g.image.garbage.Packed {
+		if r := garbage.Parse(body); !g.isDue(r) || !yield(g.removal(number, r)) {
 			return
 		}
 	}
@@ -132,24 +132,24 @@ func (g *Garbage) Due(yield func(Removal) bool) {
 
 // Held yields the removals that were kept because their outputs were missing.
 func (g *Garbage) Held(yield func(Removal) bool) {
-	for _, h := range g.image.garbage.held {
-		if !yield(g.removal(h.GetNumber(), parseGarbage(string(h.GetRecord())))) {
+	for number, r := range g.image.garbage.Held {
+		if !yield(g.removal(number, r)) {
 			return
 		}
 	}
 }
 
-func (g *Garbage) removal(number uint64, r garbageRecord) Removal {
+func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
-	for from, name := range r.files {
+	for from, name := range r.Files {
 		if from != imported {
 			removal.Paths = append(removal.Paths, g.image.path(from, name))
 		}
 	}
 	// One commit's removals are side by side, and its files may take a long search.
-	if r.by.From != g.outputsFrom {
-		g.outputs, g.outputsFrom = nil, r.by.From
-		g.image.runs.LiveFiles(r.by, func(f *File) {
+	if r.By.From != g.outputsFrom {
+		g.outputs, g.outputsFrom = nil, r.By.From
+		g.image.runs.LiveFiles(r.By, func(f *File) {
 			output := &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes}
 			if f.Has(runstore.HasChecksum) {
 				output.Checksum = new(f.Checksum)

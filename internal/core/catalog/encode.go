@@ -78,7 +78,7 @@ func (e *runEncoder) encode(run *Run) bool {
 
 func (e *runEncoder) appendFile(b []byte, f *File) []byte {
 	if f.Origin != e.from {
-		e.from, e.prefix = f.Origin, e.appendPrefix(e.prefix[:0], f.Origin)
+		e.from, e.prefix = f.Origin, e.names().AppendPrefix(e.prefix[:0], f.Origin)
 	}
 	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.Name)))
 	b = append(append(b, e.prefix...), f.Name...)

@@ -1,19 +1,15 @@
 package catalog
 
 import (
-	"encoding/binary"
-	"slices"
-
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func (t *tableState) garbageHead() (timed, bool) {
-	for _, body := range t.garbage.records {
-		return timed{parseGarbage(body).removedMs, uint64(t.table)}, true
-	}
-	return timed{}, false
+	oldest, ok := t.garbage.Oldest()
+	return timed{oldest.RemovedMs, uint64(t.table)}, ok
 }
 
 // indexGarbage enters a table in the catalog's indexes of garbage.
@@ -21,7 +17,7 @@ func (c *Catalog) indexGarbage(t *Table) {
 	if head, ok := t.garbageHead(); ok {
 		c.dueGarbage.Set(head)
 	}
-	if len(t.garbage.held) > 0 {
+	if len(t.garbage.SavedHeld()) > 0 {
 		c.holding.Set(t.table, t)
 	} else {
 		c.holding.Delete(t.table)
@@ -61,7 +57,7 @@ func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns
 
 func (l *leavingRuns) see(f *File) {
 	if !inBackup(l.holds, f.Origin) {
-		l.names = runstore.AppendString(runstore.AppendOrigin(l.names, f.Origin), f.Name)
+		l.names = garbage.AppendFile(l.names, f.Origin, f.Name)
 		l.garbage++
 		l.garbageBytes += f.Bytes
 	}
@@ -73,11 +69,7 @@ func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
 		c.keepForBackups(t, runs, by)
 	}
 	if runs.garbage > 0 {
-		c.touch(t)
-		t.garbage.files += runs.garbage
-		t.garbage.bytes += runs.garbageBytes
-		c.gauges.garbage += int64(runs.garbage)
-		c.endGarbage(t, append(c.beginGarbage(runs.garbageBytes, by), runs.names...))
+		c.addGarbage(t, runs.names, runs.garbage, runs.garbageBytes, by)
 	}
 }
 
@@ -85,29 +77,25 @@ func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
 // also applies to garbage that is already waiting. A reader may list removed files until the entry that removes
 // them is applied, which can be MaxClockLeadMs after that entry's time.
 func (c *Catalog) dueBeforeMs() int64 {
-	return c.timeMs - MaxClockLeadMs - int64(c.settings.GetDeleteDelayMs())
+	return c.timeMs - MaxClockLeadMs - int64(c.Settings().GetDeleteDelayMs())
 }
 
-// beginGarbage returns a record without its files.
-func (c *Catalog) beginGarbage(bytes uint64, by Successor) []byte {
-	b := binary.AppendUvarint(binary.AppendVarint(c.buf[:0], c.timeMs), bytes)
-	b = binary.AppendUvarint(b, c.lastCounter)
-	return runstore.AppendSuccessor(b, by)
-}
-
-func (c *Catalog) endGarbage(t *Table, record []byte) {
-	c.buf = runstore.Frame(record, 0)
-	t.garbage.append(c.buf)
-	if t.garbage.last == t.garbage.collected+1 {
+// addGarbage records the removal of some files, whose names garbage.AppendFile has packed.
+func (c *Catalog) addGarbage(t *Table, names []byte, files, bytes uint64, by Successor) {
+	c.touch(t)
+	c.buf = append(garbage.AppendHead(c.buf[:0], garbage.Record{RemovedMs: c.timeMs, Bytes: bytes, Stamp: c.lastCounter, By: by}), names...)
+	t.garbage.Append(c.buf, files, bytes)
+	if t.garbage.Last() == t.garbage.Collected()+1 {
 		c.indexGarbage(t)
 	}
+	c.gauges.garbage += int64(files)
 	c.lastRemovalMs = c.timeMs
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	t := c.tables.Get(TableID(req.GetTable()))
 	if t == nil && !c.forgotten(TableID(req.GetTable())) {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
 	if t == nil || req.GetIncarnation() != c.Incarnation() {
 		return &wire.Outcome{}
@@ -117,31 +105,10 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		c.dueGarbage.Delete(head)
 		c.blockedGarbage.Delete(head)
 	}
-	g := &t.garbage
-	files, heldFiles := g.files, g.heldFiles
-	hold, freed := slices.Sorted(slices.Values(req.GetHold())), slices.Sorted(slices.Values(req.GetFreed()))
-	g.held = slices.DeleteFunc(slices.Clone(g.held), func(h *wire.HeldGarbage) bool {
-		_, gone := slices.BinarySearch(freed, h.GetNumber())
-		if gone {
-			n := countGarbage(string(h.GetRecord()))
-			g.files, g.heldFiles = g.files-n, g.heldFiles-n
-			g.bytes -= parseGarbage(string(h.GetRecord())).bytes
-			c.keepUnneeded(t, string(h.GetRecord()))
-		}
-		return gone
-	})
-	g.trim(req.GetThrough(), func(number uint64, body string) {
-		if _, held := slices.BinarySearch(hold, number); held {
-			g.held = append(g.held, &wire.HeldGarbage{Number: number, Record: []byte(body)})
-			g.heldFiles += countGarbage(body)
-		} else {
-			g.files -= countGarbage(body)
-			g.bytes -= parseGarbage(body).bytes
-			c.keepUnneeded(t, body)
-		}
-	})
-	c.gauges.garbage += int64(g.files - files)
-	c.gauges.held += int64(g.heldFiles - heldFiles)
+	before := t.garbage.Totals()
+	t.garbage.Collect(req, func(r garbage.Record) { c.keepUnneeded(t, r) })
+	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)
 	c.indexGarbage(t)
 	c.noteIfSpent(t)
 	return &wire.Outcome{}

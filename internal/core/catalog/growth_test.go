@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,9 +43,9 @@ func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
 	begin := func() *wire.Command {
 		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 		token := o.GetLease().GetToken()
-		file := &tampv1.File{Path: Prefix(o.GetRoot(), TableID(o.GetTableId()), token) + "a", Bytes: 1, Rows: 1}
+		file := &tampv1.File{Path: rules.Prefix(o.GetRoot(), TableID(o.GetTableId()), token) + "a", Bytes: 1, Rows: 1}
 		req := &tampv1.CommitRequest{Token: token, Producer: "p", Sequence: 1, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}}
-		return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
+		return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 	}
 	verdict := func(result *wire.Command) *tampv1.Verdict {
 		return c.Apply(&wire.Entry{Commands: []*wire.Command{result}})[0].GetVerdict()

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,7 +19,7 @@ func TestAResultForTheOldStoreDoesNotCommit(t *testing.T) {
 	apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: move}}})
 	after := apply(begin).GetLease()
 	for lease, want := range map[*tampv1.Lease]tampv1.VerdictKind{before: tampv1.VerdictKind_VERDICT_KIND_LATE, after: tampv1.VerdictKind_VERDICT_KIND_COMMITTED} {
-		result := catalog.ResultOf(&tampv1.CommitRequest{Token: lease.GetToken()})
+		result := rules.ResultOf(&tampv1.CommitRequest{Token: lease.GetToken()})
 		if got := apply(&wire.Command{Op: &wire.Command_Result{Result: result}}).GetVerdict().GetKind(); got != want {
 			t.Errorf("a result for %s is %v, want %v", lease.GetStore().GetEndpoint(), got, want)
 		}

@@ -1,14 +1,13 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"strings"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,69 +23,7 @@ var (
 type imports struct {
 	importedRuns uint64
 	// Garbage records that were collected, cut down to their imported objects.
-	unneeded garbageLog
-}
-
-func checkImport(req *tampv1.ImportRequest) error {
-	if req.GetUndo() && (len(req.GetRuns())+len(req.GetSequences()) > 0 || req.GetMore()) {
-		return errors.New("an undo takes back the whole table, so it has no runs or sequences")
-	}
-	if req.GetId() == 0 && !req.GetDryRun() && !req.GetUndo() {
-		return errors.New("the import lacks the table's id")
-	}
-	for _, s := range req.GetSequences() {
-		if err := CheckSequence(s); err != nil {
-			return err
-		}
-	}
-	paths := map[string]bool{}
-	for _, run := range req.GetRuns() {
-		if err := CheckImportedRun(run); err != nil {
-			return err
-		}
-		for _, f := range run.GetFiles() {
-			if paths[f.GetPath()] {
-				return fmt.Errorf("%q is given twice", f.GetPath())
-			}
-			paths[f.GetPath()] = true
-		}
-	}
-	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of files", len(paths), maxCommitFiles))
-}
-
-// CheckImportedRun reports why no table could import a run.
-func CheckImportedRun(run *tampv1.Run) error {
-	files := run.GetFiles()
-	if len(files) == 0 {
-		return errors.New("a run has no files")
-	}
-	for i, f := range files {
-		if err := cmp.Or(checkFile(f), checkForeignPath(f.GetPath()), checkInRun(files, i)); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(checkText("a partition", run.GetPartition(), maxLabelBytes), atMost("the number of a run's files", len(files), maxCommitFiles),
-		atMost("the size of a run's metadata", run.SizeVT(), MaxCommandBytes-2*maxLabelBytes))
-}
-
-// checkForeignPath refuses a path that a store backed by folders could take for another.
-func checkForeignPath(path string) error {
-	for part := range strings.SplitSeq(path, "/") {
-		if part == "" || part == "." || part == ".." || strings.ContainsFunc(part, unicode.IsControl) {
-			return fmt.Errorf("the path %q must be an object's key in the bucket, such as data/a.sst, with no empty, '.' or '..' part and no control character", path)
-		}
-	}
-	return nil
-}
-
-// CheckOutsideRoot refuses a run with a path that is Tamp's own to name and to delete.
-func CheckOutsideRoot(root string, run *tampv1.Run) error {
-	for _, f := range run.GetFiles() {
-		if rest, ok := strings.CutPrefix(f.GetPath(), root); ok && strings.HasPrefix(rest, "/") {
-			return fmt.Errorf("%q is under this cluster's root, %q, where only Tamp names objects: move it, or use a cluster with another root", f.GetPath(), root)
-		}
-	}
-	return nil
+	unneeded garbage.Log
 }
 
 // JudgeImport returns the refusal that an import would get, or else which of its runs are present.
@@ -100,7 +37,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
 	case t == nil || t.table != TableID(req.GetId()):
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
 		if refusal := t.judgeSequences(req.GetSequences()); refusal != nil {
 			return refusal
@@ -108,8 +45,8 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		outcome.Table = t.Info()
 	}
 	for i, run := range req.GetRuns() {
-		if err := CheckOutsideRoot(c.settings.GetRoot(), run); err != nil {
-			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
 		}
 		for _, f := range run.GetFiles() {
 			e, ok := c.ledger.get(f.GetPath())
@@ -121,18 +58,18 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			}
 			outcome.Present[i] = e == c.entryOf(t, run)
 			if !outcome.Present[i] {
-				return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+				return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
 		if reason := t.expired(run.GetWindow()); reason != "" && !outcome.Present[i] {
-			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.exported {
-			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}
 		if !outcome.Present[i] && t.lastPosition != Position(t.importedRuns) {
-			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
 	}
@@ -140,7 +77,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 }
 
 func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
-	return ledgerEntry{t.table, xxhash.Sum64String(packImported(run))}
+	return ledgerEntry{t.table, xxhash.Sum64String(rules.PackImported(run))}
 }
 
 // importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
@@ -175,14 +112,14 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		c.epoch++
 	}
 	t.importedRuns += uint64(len(fresh))
-	c.addRuns(t, packImported(fresh...), imported)
+	c.addRuns(t, rules.PackImported(fresh...), imported)
 	outcome.Table = t.Info()
 	return outcome
 }
 
 func (s *imports) writeUnneeded(w *snapshotWriter) {
 	if s.importedRuns > 0 {
-		for _, body := range s.unneeded.records {
+		for _, body := range s.unneeded.Packed {
 			w.string(body)
 		}
 		w.string("")
@@ -191,24 +128,24 @@ func (s *imports) writeUnneeded(w *snapshotWriter) {
 
 func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
 	t.importedRuns, t.importing = h.GetImportedRuns(), h.GetImporting()
-	t.unneeded.collected, t.unneeded.last = h.GetReleased(), h.GetReleased()
+	t.unneeded = garbage.Resume(h.GetReleased(), nil)
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {
-			c.keepUnneeded(t, string(r.upgradeGarbage(c, body)))
+			c.keepUnneeded(t, garbage.Parse(string(r.upgradeGarbage(c, body))))
 		}
 	}
 }
 
 // checkImports is given the paths that are live or garbage.
 func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
-	if files, _ := t.unneeded.measure(); files != t.unneeded.files {
-		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.files)
+	if files := t.unneeded.Measure().Files; files != t.unneeded.Totals().Files {
+		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.Totals().Files)
 	}
-	if _, indexed := c.withUnneeded.Get(t.table); indexed != (t.unneeded.files > 0) {
+	if _, indexed := c.withUnneeded.Get(t.table); indexed != (t.unneeded.Totals().Files > 0) {
 		return errors.New("the index of tables with unneeded files is wrong about it")
 	}
-	for _, body := range t.unneeded.records {
-		for _, path := range parseGarbage(body).files {
+	for _, body := range t.unneeded.Packed {
+		for _, path := range garbage.Parse(body).Files {
 			if known[path] {
 				return fmt.Errorf("%s is unneeded, and also live or garbage", path)
 			}

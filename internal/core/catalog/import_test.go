@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,8 +16,8 @@ func oldRun(n int) *tampv1.Run {
 }
 
 func applyOne(c *Catalog, cmd *wire.Command) *wire.Outcome {
-	if err := Check(cmd); err != nil {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+	if err := rules.Check(cmd); err != nil {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
 	}
 	return c.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
 }
@@ -39,7 +40,7 @@ func withImported(runs int, run func(int) *tampv1.Run) *Catalog {
 func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 	const files = 9000
 	c := newBackedUp()
-	req := &tampv1.ImportRequest{Table: "t", Id: MaxShards}
+	req := &tampv1.ImportRequest{Table: "t", Id: rules.MaxShards}
 	for i := range files {
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprintf("old/%080d", i), Bytes: 1, Rows: 1}}})
 	}
@@ -47,7 +48,7 @@ func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 	c.do(dropOf(c, &tampv1.Cells{}))
 	c.finishTidying()
 	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, files)}})
-	release := &tampv1.ReleaseUnneededRequest{Id: MaxShards, Through: c.Table("t").unneeded.last}
+	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Table("t").unneeded.Last()}
 	commands := 1
 	for c.do(&wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: release}}).GetUnfinished() {
 		commands++
@@ -102,20 +103,20 @@ func TestAMalformedJobIsRefused(t *testing.T) {
 		run := oldRun(n)
 		for k := range 3 {
 			key := []byte{byte(k)}
-			run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint("old/", n, "-", k), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key, Blob: make([]byte, maxBlobBytes)})
+			run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint("old/", n, "-", k), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key, Blob: make([]byte, 4096)})
 		}
 		return run
 	}
-	c := withImported(maxFanIn+1, large)
+	c := withImported(100+1, large)
 	var all []*tampv1.Run
-	for n := range maxFanIn + 1 {
+	for n := range 100 + 1 {
 		all = append(all, oldRun(n))
 	}
 	elsewhere := oldRun(1)
 	elsewhere.Window = 1
 	for want, inputs := range map[string][]*tampv1.Run{
 		"no inputs": nil, "do not rise": {all[1], all[0]}, "more than one cell": {all[0], elsewhere}, "lacks": {{Position: 1}},
-		"number of inputs": all, "metadata": all[:maxFanIn],
+		"number of inputs": all, "metadata": all[:100],
 	} {
 		if outcome := submit(c, inputs...); !strings.Contains(outcome.GetRefusal().GetReason(), want) {
 			t.Errorf("got %v, want %q", outcome, want)

@@ -49,7 +49,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
-	if t.rules.restoring && req.Producer != t.spec.GetRestoring() {
+	if t.cached.restoring && req.Producer != t.spec.GetRestoring() {
 		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
 	}
 	if req.Drops != (wire.Drops{}) {

@@ -17,8 +17,8 @@ func (c *Catalog) Check() error {
 		}
 		sum.files += int64(t.size.files)
 		sum.pairs += t.pairs
-		sum.garbage += int64(t.garbage.files)
-		sum.held += int64(t.garbage.heldFiles)
+		sum.garbage += int64(t.garbage.Totals().Files)
+		sum.held += int64(t.garbage.Totals().HeldFiles)
 		for range t.keptFiles {
 			sum.kept++
 		}
@@ -46,15 +46,15 @@ func (c *Catalog) checkTable(t *Table) error {
 	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {
 		return fmt.Errorf("it holds %+v in %d pairs, but counts %+v in %d", size, pairs, t.size, t.pairs)
 	}
-	if files, held := t.garbage.measure(); files != t.garbage.files || held != t.garbage.heldFiles {
-		return fmt.Errorf("it has %d garbage files and %d held, but counts %d and %d", files, held, t.garbage.files, t.garbage.heldFiles)
+	if totals := t.garbage.Measure(); totals != t.garbage.Totals() {
+		return fmt.Errorf("its garbage is %+v, but counts as %+v", totals, t.garbage.Totals())
 	}
 	var keptBytes uint64
 	for _, k := range t.kept {
 		keptBytes += k.bytes()
 	}
-	if bytes := t.garbage.measureBytes(); bytes != t.garbage.bytes || keptBytes != t.keptBytes {
-		return fmt.Errorf("it has %d bytes of garbage and %d for backups, but counts %d and %d", bytes, keptBytes, t.garbage.bytes, t.keptBytes)
+	if keptBytes != t.keptBytes {
+		return fmt.Errorf("it keeps %d bytes for backups, but counts %d", keptBytes, t.keptBytes)
 	}
 	if head, ok := t.garbageHead(); ok {
 		_, due := c.dueGarbage.Get(head)
@@ -180,14 +180,4 @@ func (t *tableState) checkOrder() error {
 		previous = run.Place
 	}
 	return nil
-}
-
-func (g *garbageLog) measure() (files, held uint64) {
-	for _, h := range g.held {
-		held += countGarbage(string(h.GetRecord()))
-	}
-	for _, body := range g.records {
-		files += countGarbage(body)
-	}
-	return files + held, held
 }

@@ -118,7 +118,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return earlier
 	}
 	t := c.tables.Get(TableID(g.GetTable()))
-	if t == nil || !t.Merging() || Blocked(c.settings, g.GetBuild()) {
+	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) {
 		return NoJob()
 	}
 	var j *Job
@@ -126,7 +126,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	case g.GetJob() != 0:
 		j = c.waiting[JobID(g.GetJob())]
 		delete(c.waiting, JobID(g.GetJob()))
-	case t.rules.ownPlanner:
+	case t.cached.ownPlanner:
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:

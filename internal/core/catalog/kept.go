@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -142,7 +143,7 @@ func (c *Catalog) releaseKept() {
 	if b.ReleaseFrom == 0 {
 		return
 	}
-	for t := range c.TablesAfter(TableID(b.ReleaseFrom - MaxShards)) {
+	for t := range c.TablesAfter(TableID(b.ReleaseFrom - rules.MaxShards)) {
 		b.ReleaseFrom = uint64(t.table)
 		if budget <= 0 {
 			return

@@ -79,7 +79,7 @@ func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
 func (c *Catalog) openLease(l *lease) *wire.Outcome {
 	c.lastCounter++
 	l.counter = c.lastCounter
-	l.durationMs = int64(c.settings.GetLeaseMs())
+	l.durationMs = int64(c.Settings().GetLeaseMs())
 	l.deadlineMs, l.progressMs = c.timeMs+l.durationMs, c.timeMs
 	c.addLease(l)
 	if c.replaying {
@@ -138,7 +138,7 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	})
 	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
 	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
-	m.lease.Store = c.settings.GetStore()
+	m.lease.Store = c.Settings().GetStore()
 	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, uint64(l.table.table)
 	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
 		m.lease.Revision = l.table.revision
@@ -177,7 +177,7 @@ func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *w
 }
 
 func notOwner() *wire.Outcome {
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the lease was taken with another credential")
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the lease was taken with another credential")
 }
 
 func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wire.Outcome {
@@ -186,7 +186,7 @@ func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wi
 		return noTable(name)
 	}
 	if reason := t.noWrites(); reason != "" && kind == wire.LeaseKind_LEASE_KIND_INGEST {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
 	return c.openLease(&lease{kind: kind, table: t, owner: owner})
 }
@@ -198,9 +198,9 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 		return answer
 	}
 	l = c.keepOpen(l)
-	limitMs, reason := c.settings.GetNoProgressMs(), "it made no progress within the limit"
+	limitMs, reason := c.Settings().GetNoProgressMs(), "it made no progress within the limit"
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
-		limitMs, reason = c.settings.GetMaxPinMs(), "the pin reached its maximum age"
+		limitMs, reason = c.Settings().GetMaxPinMs(), "the pin reached its maximum age"
 	} else if req.GetProgress() != l.progress {
 		l.progress, l.progressMs = req.GetProgress(), c.timeMs
 	}

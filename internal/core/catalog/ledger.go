@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -103,7 +104,7 @@ func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
 	if refusal := c.JudgeReservation(req); refusal != nil {
 		return refusal
 	}
-	if ShardOfTableID(TableID(req.GetTable())) != c.shard {
+	if rules.ShardOfTableID(TableID(req.GetTable())) != c.shard {
 		for _, path := range req.GetPaths() {
 			c.ledger.set(path, ledgerEntry{table: TableID(req.GetTable())})
 		}
@@ -116,6 +117,6 @@ func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
 	if t := c.tables.Get(table); (t != nil && t.dropped) || c.forgotten(table) {
 		which = "a table that was since dropped"
 	}
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 		"%q was already imported into %s (id %d), and a path is imported only once: copy the object to a new path", path, which, table)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
@@ -60,11 +61,11 @@ func (c *Catalog) newFiles(run *Run, by runstore.Maker, flags runstore.FileFlags
 }
 
 // NewestWins reports whether the table's rows can hide others.
-func (t *tableState) NewestWins() bool { return !t.rules.appendOnly }
+func (t *tableState) NewestWins() bool { return !t.cached.appendOnly }
 
 // TooLarge reports whether a run is too large for an ordinary job, in bytes or in metadata.
 func (t *tableState) TooLarge(bytes uint64, packedBytes int) bool {
-	return bytes >= t.rules.fullRunBytes || packedBytes*int(t.rules.fanIn) > MaxJobPackedBytes
+	return bytes >= t.cached.fullRunBytes || packedBytes*int(t.cached.fanIn) > rules.MaxJobPackedBytes
 }
 
 // Outweighs reports whether an old run is over some times the size of newer ones, by the table's merge rule.

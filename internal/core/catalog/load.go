@@ -10,9 +10,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -32,7 +31,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	}
 	h := &wire.CatalogHeader{}
 	r.message(h)
-	if len(h.GetIncarnations()) == 0 || h.GetShard() >= MaxShards {
+	if len(h.GetIncarnations()) == 0 || h.GetShard() >= rules.MaxShards {
 		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
 	}
 	if h.GetLevel() > wire.Level {
@@ -40,13 +39,13 @@ func Load(from io.Reader) (*Catalog, error) {
 	}
 	r.upgradeHeader(h)
 	c := New(h.GetShard(), 0, h.GetSettings())
-	c.clusterVersion, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
-	c.credentials, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
+	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
+	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.placement = h.GetPlacement()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
-	c.raiseLevel(h.GetLevel())
+	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: h.GetLevel()}, c.shard))
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
 	for _, name := range h.GetBuilds() {
@@ -74,7 +73,7 @@ func Load(from io.Reader) (*Catalog, error) {
 func (c *Catalog) loadTable(r *snapshotReader) error {
 	h := &wire.TableHeader{}
 	r.message(h)
-	if err := checkSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
+	if err := rules.CheckSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
 	r.upgradeTable(c, h)
@@ -110,28 +109,17 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	size, pairs := t.measure()
 	c.setSize(t, size, pairs)
 
-	g := &t.garbage
-	g.collected, g.last, g.held = h.GetCollected(), h.GetCollected(), h.GetHeld()
-	for _, held := range g.held {
+	for _, held := range h.GetHeld() {
 		held.Record = r.upgradeGarbage(c, held.GetRecord())
 	}
-	c.buf = c.buf[:0]
-	for body := r.item(); len(body) > 0; body = r.item() {
-		body = r.upgradeGarbage(c, body)
-		g.last++
-		if len(c.buf)+len(body) > garbageChunkBytes && len(c.buf) > 0 {
-			g.chunks, c.buf = append(g.chunks, string(c.buf)), c.buf[:0]
-		}
-		c.buf = runstore.AppendString(c.buf, body)
+	t.garbage = garbage.Resume(h.GetCollected(), h.GetHeld())
+	for packed := r.item(); len(packed) > 0; packed = r.item() {
+		packed = r.upgradeGarbage(c, packed)
+		record := garbage.Parse(string(packed))
+		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
 	}
-	g.tail = string(c.buf)
-	for _, body := range g.records {
-		g.sum += xxhash.Sum64String(body)
-	}
-	g.files, g.heldFiles = g.measure()
-	g.bytes = g.measureBytes()
-	c.gauges.garbage += int64(g.files)
-	c.gauges.held += int64(g.heldFiles)
+	c.gauges.garbage += int64(t.garbage.Totals().Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
 	c.indexGarbage(t)
 	c.loadImports(t, h, r)
 	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
@@ -228,7 +216,10 @@ func (r *snapshotReader) repeat(n uint64, load func(*snapshotReader) error) {
 
 func (r *snapshotReader) length() int {
 	n, err := binary.ReadUvarint(r.in)
-	r.fail(cmp.Or(err, atMost("an item's length", n, maxSnapshotItemBytes)))
+	if err == nil && n > maxSnapshotItemBytes {
+		err = fmt.Errorf("an item's length is %d, and the limit is %d", n, maxSnapshotItemBytes)
+	}
+	r.fail(err)
 	if r.err != nil {
 		return 0
 	}

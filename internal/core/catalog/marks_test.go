@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,14 +28,14 @@ func (c *backedUp) ingestInto(cells []Cell) (*tampv1.CommitRequest, []string) {
 	req := &tampv1.CommitRequest{Token: c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease().GetToken()}
 	var paths []string
 	for i, cell := range cells {
-		paths = append(paths, fmt.Sprint(Prefix("tamp", MaxShards, req.Token), i))
+		paths = append(paths, fmt.Sprint(rules.Prefix("tamp", rules.MaxShards, req.Token), i))
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{{Path: paths[i], Bytes: 1, Rows: 1}}})
 	}
 	return req, paths
 }
 
 func commitOf(req *tampv1.CommitRequest) *wire.Command {
-	return &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 }
 
 // checkTotals compares what readers are told of a table with its live runs.
@@ -123,17 +124,17 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	c := newBackedUp()
 	c.fill(runs, runs)
 	running := c.beginJob([]Position{runs - 3, runs - 2})
-	grant := &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: MaxShards, Positions: []uint64{runs - 1, runs}}}}
+	grant := &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: rules.MaxShards, Positions: []uint64{runs - 1, runs}}}}
 	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{dropOf(c, &tampv1.Cells{}), running, grant}})
 	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Tidying() {
 		t.Fatalf("under a mark, a result got %v and a grant %v", outcomes[1], outcomes[2])
 	}
 	checkTotals(t, c.Table("t"))
-	ifEmpty := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards, IfEmpty: true}}}
+	ifEmpty := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards, IfEmpty: true}}}
 	if refusal := c.Apply(&wire.Entry{Commands: []*wire.Command{ifEmpty}})[0].GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 		t.Fatalf("under a mark, a drop of an empty table got %v", refusal)
 	}
-	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}})
+	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards}}})
 	c.Catalog = reloaded(t, c.Catalog)
 	c.finishTidying()
 	if c.GarbageFiles() != runs || c.spent.Len() > 0 || c.Check() != nil {
@@ -170,14 +171,14 @@ func TestACutoffSearchesThePartitionsOnlyIfItPassesAWindow(t *testing.T) {
 func BenchmarkLongestApply(b *testing.B) {
 	const runs = 2_000_000
 	alter := func(change *tampv1.AlterTableRequest) *wire.Command {
-		change.Table, change.Id = "t", MaxShards
+		change.Table, change.Id = "t", rules.MaxShards
 		return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: change}}
 	}
 	for _, change := range []struct {
 		name string
 		cmd  *wire.Command
 	}{
-		{"drop table", &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: MaxShards}}}},
+		{"drop table", &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards}}}},
 		{"cutoff", alter(&tampv1.AlterTableRequest{Retention: &tampv1.Retention{Seconds: 1, Cutoff: runs}})},
 		{"policy", alter(&tampv1.AlterTableRequest{Policy: &tampv1.Policy{FanIn: 4}})},
 	} {

@@ -42,7 +42,7 @@ func (b *batch) add(s wire.Step) {
 // prefetchOwn fetches what every entry needs.
 func (c *Catalog) prefetchOwn() {
 	prefetch.Fields(&c.shard, &c.spending)
-	prefetch.Object(c.settings)
+	prefetch.Object(c.cluster.Settings)
 	prefetch.Object(c.totals)
 	prefetch.Object(c.spent)
 	prefetch.Slice(c.incarnations)
@@ -143,12 +143,11 @@ func (c *Catalog) fetchContents(s *step) {
 }
 
 func (c *Catalog) fetchJob(s *step) {
-	const usualGarbageBytes = 512
 	j, t := s.job, s.job.Table
 	// A job's result need not name its cell, so its slab is a pass behind.
 	s.slab = c.slabPool.FetchSlot(uint64(t.table), j.spans[0].Cell)
 	runstore.Prefetch(j.inputs)
-	prefetch.After(t.garbage.tail, usualGarbageBytes)
+	t.garbage.PrefetchEnd()
 	prefetch.String(j.build)
 	prefetch.Slice(t.jobList[len(t.jobList)-1:])
 	prefetch.Object(&t.jobList[j.listed])

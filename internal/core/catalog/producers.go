@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -26,6 +24,9 @@ type producer struct {
 	// release made have none.
 	first, recent string
 }
+
+// A table has at most this many producers.
+const maxProducers = 100_000
 
 // rememberedCommits is how many of a producer's latest commits a replay is compared with.
 const rememberedCommits = 32
@@ -166,21 +167,13 @@ func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
 	im.producers.Scan(func(name string, p producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.sequence}) })
 }
 
-// CheckSequence reports why no table could import a sequence.
-func CheckSequence(s *tampv1.Sequence) error {
-	if s.GetProducer() == "" || s.GetLast() == 0 {
-		return errors.New("a sequence needs a producer, and its last number, from 1")
-	}
-	return cmp.Or(checkText("the producer", s.GetProducer(), maxLabelBytes), atMost("the sequence", s.GetLast(), 1<<63))
-}
-
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
 func (t *Table) judgeSequences(sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
 	for _, s := range sequences {
 		last := t.Sequence(s.GetProducer())
 		if s.GetLast() > last && (last > 0 || t.lastPosition != Position(t.importedRuns)) {
-			return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"the table is in use, and has producer %q at %d, not %d: import into a new table", s.GetProducer(), last, s.GetLast())
 		}
 		if last == 0 {
@@ -188,7 +181,7 @@ func (t *Table) judgeSequences(sequences []*tampv1.Sequence) *wire.Outcome {
 		}
 	}
 	if t.producers.Len()+added > maxProducers {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table would have over %d producers, which is the limit", maxProducers)
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table would have over %d producers, which is the limit", maxProducers)
 	}
 	return nil
 }

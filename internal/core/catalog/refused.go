@@ -14,6 +14,9 @@ import (
 // is quarantined. A delayed copy must not commit then, since its writer has heard "invalid" and may have
 // ingested the rows again. So the lease remembers such results.
 
+// One lease remembers at most this many.
+const maxRefusedResults = 64
+
 // refuseForGood returns the answer to a result that is invalid for such a reason.
 func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
 	if l.checkRefused(req) != nil {

@@ -64,13 +64,13 @@ func (s size) minus(less size) size {
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	run := t.Image().runWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
 	if run.Record == "" {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
 	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
 	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
 	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin); len(hazards) > 0 && !req.GetForce() {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
 	if req.GetDryRun() {
@@ -155,9 +155,8 @@ func (t *tableState) inputsOf(token Origin) (paths []string) {
 			}
 		}
 	}
-	for body := range t.garbage.bodies {
-		g := parseGarbage(body)
-		add(g.by, g.files)
+	for record := range t.garbage.All {
+		add(record.By, record.Files)
 	}
 	for _, k := range t.kept {
 		by, _ := k.parse()

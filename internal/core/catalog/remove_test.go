@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,15 +17,15 @@ func (c *backedUp) fill(runs, perCell int) {
 		req := &tampv1.CommitRequest{Token: token}
 		for i := first; i < min(runs, first+1000); i++ {
 			key := fmt.Appendf(nil, "%016d", i)
-			file := &tampv1.File{Path: fmt.Sprint(Prefix("tamp", MaxShards, token), i-first, ".sst"), Bytes: 1 << 20, Rows: 1000, MinKey: key, MaxKey: key, Digest: new(uint64)}
+			file := &tampv1.File{Path: fmt.Sprint(rules.Prefix("tamp", rules.MaxShards, token), i-first, ".sst"), Bytes: 1 << 20, Rows: 1000, MinKey: key, MaxKey: key, Digest: new(uint64)}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: int64(i / perCell), Files: []*tampv1.File{file}})
 		}
-		c.do(&wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
+		c.do(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 	}
 }
 
 func dropOf(c *backedUp, cells *tampv1.Cells) *wire.Command {
-	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: MaxShards, Revision: c.Table("t").revision, Drop: cells}}}
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: c.Table("t").revision, Drop: cells}}}
 }
 
 func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {

@@ -1,11 +1,10 @@
 package catalog
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"math"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -19,33 +18,10 @@ import (
 
 // The guard is checked in one step, so its size is bounded.
 const (
-	maxReplacedCells = 10_000
-	maxReplacedRuns  = 50_000
+	maxReplacedRuns = 50_000
 	// Each partition in the range costs a search or two, whether or not it has a window there.
-	maxReplacementSeeks = 2*maxReplacedCells + 1
+	maxReplacementSeeks = 2*rules.MaxReplacedCells + 1
 )
-
-func checkReplacement(req *tampv1.CommitRequest) error {
-	r := req.GetReplace()
-	switch {
-	case r == nil:
-		return nil
-	case r.GetTableId() == 0 || r.GetCells() == nil:
-		return errors.New("replacing cells needs the id and the incarnation of the table that was read, and the range of the cells")
-	case req.GetReplaces() != "":
-		return errors.New("a commit replaces either cells or a quarantined run, not both")
-	}
-	for i, read := range r.GetRead() {
-		if cell := cellRead(read); !cell.In(r.GetCells()) || (i > 0 && cellRead(r.GetRead()[i-1]).Compare(cell) >= 0) {
-			return fmt.Errorf("%s is outside the cells to replace, or out of order: give each cell of the listing once, in its order", cell.Describe())
-		}
-	}
-	return cmp.Or(checkCells(r.GetCells()), atMost("the number of cells to replace", len(r.GetRead()), maxReplacedCells))
-}
-
-func cellRead(read *tampv1.CellVersion) Cell {
-	return Cell{Partition: read.GetPartition(), Window: read.GetWindow()}
-}
 
 func conflict(format string, args ...any) *wire.Outcome {
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_CONFLICT, 0, fmt.Sprintf(format, args...))
@@ -58,10 +34,10 @@ func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
 	}
 	now, ok := t.cellVersions(r.GetCells())
 	if !ok {
-		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, maxReplacedCells)
+		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
 	for i, read := range r.GetRead() {
-		cell := cellRead(read)
+		cell := rules.CellRead(read)
 		switch {
 		case i == len(now) || now[i].Compare(cell) > 0:
 			return conflict("%s was emptied after it was read: read the cells again", cell.Describe())

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -104,7 +105,7 @@ func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {
 		if parse(t, line, cmd); isCommit {
 			call := &tampv1.Call{}
 			parse(t, "commit {"+commit, call)
-			cmd.Op = &wire.Command_Result{Result: ResultOf(call.GetCommit())}
+			cmd.Op = &wire.Command_Result{Result: rules.ResultOf(call.GetCommit())}
 		}
 		entry.Commands = append(entry.Commands, cmd)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -43,7 +44,7 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 				}
 			case 1, 2:
 				if len(runs) > 0 {
-					grant := &wire.Grant{Table: MaxShards, Window: window, Call: uint64(step)}
+					grant := &wire.Grant{Table: rules.MaxShards, Window: window, Call: uint64(step)}
 					var rows uint64
 					for _, run := range runs {
 						grant.Positions, rows = append(grant.Positions, uint64(run.Position)), rows+run.Facts().Rows

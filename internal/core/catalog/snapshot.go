@@ -116,11 +116,11 @@ func (c *Catalog) freezeAllButStale() *frozen {
 		f.pages = append(f.pages, *p)
 	}
 	f.header = &wire.CatalogHeader{
-		Level: c.level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.settings, Credentials: c.credentials,
+		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
-		ClusterVersion: c.clusterVersion, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
+		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
 		Tables: uint64(c.tables.Len()), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
@@ -197,8 +197,8 @@ func (w *snapshotWriter) table(im *Image) {
 	header := &wire.TableHeader{
 		Spec: im.spec, Version: uint64(im.version), LastPosition: uint64(im.lastPosition),
 		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Exported: im.exported, Revision: im.revision,
-		Collected: im.garbage.collected, Held: im.garbage.held,
-		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.collected,
+		Collected: im.garbage.Collected(), Held: im.garbage.SavedHeld(),
+		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.Collected(),
 		Kept:      uint64(len(im.kept)),
 		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
 		Id: uint64(im.table), ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
@@ -211,7 +211,7 @@ func (w *snapshotWriter) table(im *Image) {
 	w.message(header)
 	w.runs(&im.runs)
 	w.string("")
-	for _, body := range im.garbage.records {
+	for _, body := range im.garbage.Packed {
 		w.string(body)
 	}
 	w.string("")

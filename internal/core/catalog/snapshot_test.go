@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,10 +22,10 @@ func churn(t testing.TB, c *Catalog, n int) {
 	commit := func(o *wire.Outcome, window int64, rows uint64, names ...string) {
 		req := &tampv1.CommitRequest{Token: o.GetLease().GetToken()}
 		for _, name := range names {
-			f := &tampv1.File{Path: Prefix(o.GetRoot(), TableID(o.GetTableId()), req.GetToken()) + name, Bytes: 1, Rows: rows}
+			f := &tampv1.File{Path: rules.Prefix(o.GetRoot(), TableID(o.GetTableId()), req.GetToken()) + name, Bytes: 1, Rows: rows}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
 		}
-		one(&wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
+		one(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 	}
 	spec := &tampv1.TableSpec{Name: "t", Format: "f"}
 	one(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
@@ -110,14 +111,14 @@ func FuzzCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		cmd := &wire.Command{}
-		if cmd.UnmarshalVT(b) != nil || Check(cmd) != nil || cmd.GetClaim() != nil {
+		if cmd.UnmarshalVT(b) != nil || rules.Check(cmd) != nil || cmd.GetClaim() != nil {
 			return
 		}
 		applyTwice(t, cmd)
 	})
 }
 
-// The same goes for CheckCommit.
+// The same goes for rules.CheckCommit.
 func FuzzCommit(f *testing.F) {
 	token := &tampv1.Token{Incarnation: 1, Counter: 6}
 	for _, req := range []*tampv1.CommitRequest{
@@ -128,8 +129,8 @@ func FuzzCommit(f *testing.F) {
 		f.Add(b)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if req := new(tampv1.CommitRequest); req.UnmarshalVT(b) == nil && CheckCommit(req) == nil {
-			applyTwice(t, &wire.Command{Op: &wire.Command_Result{Result: ResultOf(req)}})
+		if req := new(tampv1.CommitRequest); req.UnmarshalVT(b) == nil && rules.CheckCommit(req) == nil {
+			applyTwice(t, &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 		}
 	})
 }

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"errors"
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -28,32 +25,22 @@ func (c *Catalog) EverStamped() bool {
 // StampsAreCurrent reports whether the series of stamps started after the last loss of history, and after an
 // operator last accepted the store.
 func (c *Catalog) StampsAreCurrent() bool {
-	return c.EverStamped() && c.stamps.Incarnation == c.Incarnation() && c.stamps.StoreAccepted == c.settings.GetStoreAccepted()
+	return c.EverStamped() && c.stamps.Incarnation == c.Incarnation() && c.stamps.StoreAccepted == c.Settings().GetStoreAccepted()
 }
 
 // LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.
 func (c *Catalog) LostHistory() bool {
-	return c.settings.GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())
+	return c.Settings().GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())
 }
 
 // TiedToStore reports whether the shard has a stamp by which to know its store. Until then nothing may be deleted.
 func (c *Catalog) TiedToStore() bool { return c.StampsAreCurrent() && c.stamps.Written != nil }
 
-func checkStampStep(step *wire.StampStep) error {
-	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
-		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
-	}
-	if step.GetStamp() == nil && step.GetKind() != wire.StampStep_KIND_TROUBLE {
-		return errors.New("the step names no stamp")
-	}
-	return checkText("the trouble", step.GetTrouble(), maxReasonBytes)
-}
-
 func (c *Catalog) stampStep(step *wire.StampStep) *wire.Outcome {
 	next := clone(c.stamps)
 	switch step.GetKind() {
 	case wire.StampStep_KIND_START:
-		if c.StampsAreCurrent() || step.Incarnation != c.Incarnation() || step.StoreAccepted != c.settings.GetStoreAccepted() {
+		if c.StampsAreCurrent() || step.Incarnation != c.Incarnation() || step.StoreAccepted != c.Settings().GetStoreAccepted() {
 			return &wire.Outcome{}
 		}
 		c.recall(step)
@@ -90,7 +77,7 @@ func (c *Catalog) recall(step *wire.StampStep) {
 		}
 	}
 	for _, name := range step.Revoked {
-		c.revokeCredential(name)
+		c.credentials.Revoke(name)
 	}
 }
 

@@ -1,11 +1,10 @@
 package catalog
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,24 +18,6 @@ const (
 	submitRetryAfterMs = 500
 )
 
-func checkSubmission(req *tampv1.SubmitJobRequest) error {
-	inputs := req.GetInputs()
-	if len(inputs) == 0 {
-		return errors.New("the job has no inputs")
-	}
-	for i, run := range inputs {
-		switch {
-		case len(run.GetFiles()) == 0 || run.GetPosition() == 0:
-			return errors.New("an input lacks its position or its first file: give runs as a listing has them")
-		case cellOf(run) != cellOf(inputs[0]):
-			return errors.New("the inputs are of more than one cell, and no merge crosses cells")
-		case i > 0 && run.GetPosition() <= inputs[i-1].GetPosition():
-			return errors.New("the inputs' positions do not rise: give each run once, oldest first")
-		}
-	}
-	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of inputs", len(inputs), maxFanIn))
-}
-
 func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
 	t := c.byName[req.GetTable()]
@@ -44,7 +25,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return noTable(req.GetTable())
 	}
 	if !t.spec.GetPolicy().GetOwnPlanner() {
-		return Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
+		return wire.Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
 	}
 	var (
 		positions []Position
@@ -53,16 +34,16 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	)
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
-		at, path := Place{Cell: cellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
+		at, path := Place{Cell: rules.CellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
 		c.runs = t.runs.Around(at, 0, c.runs)
 		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
-			return Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
+			return wire.Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
 		}
 		positions, size = append(positions, at.First), size+len(c.runs[0].Record)
 		if holder == nil && t.reserved.Has(at.First) {
 			i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.merge == nil && slices.Contains(j.positions, at.First) })
 			if i < 0 {
-				return Refuse(conflict, "a merge that Tamp planned earlier still holds the run of %q: wait for it, or cancel one of its jobs", path)
+				return wire.Refuse(conflict, "a merge that Tamp planned earlier still holds the run of %q: wait for it, or cancel one of its jobs", path)
 			}
 			holder = t.jobList[i]
 		}
@@ -71,18 +52,18 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	case holder != nil && slices.Equal(holder.positions, positions):
 		return &wire.Outcome{Job: uint64(holder.ID)}
 	case holder != nil:
-		return Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
-	case size > MaxJobPackedBytes:
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, MaxJobPackedBytes)
+		return wire.Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
+	case size > rules.MaxJobPackedBytes:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, rules.MaxJobPackedBytes)
 	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
-		refusal := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
+		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
 			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
 		refusal.Refusal.RetryAfterMs = submitRetryAfterMs
 		return refusal
 	}
-	j := c.reserve(t, c.lastJob+1, cellOf(req.GetInputs()[0]), positions)
+	j := c.reserve(t, c.lastJob+1, rules.CellOf(req.GetInputs()[0]), positions)
 	if j == nil {
-		return Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
+		return wire.Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
 	}
 	c.wait(j)
 	return &wire.Outcome{Job: uint64(j.ID)}

@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+)
 
 // A Sweep judges objects against one version of the catalog. It must be taken, by a linearizable
 // read, after the objects were seen. No rule uses an object's age.
@@ -15,7 +19,7 @@ type Sweep struct {
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
-		root: c.settings.GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
+		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
 		open: c.openTokens(), images: map[TableID]*Image{},
 	}
 	for _, id := range tables {
@@ -40,8 +44,8 @@ func (s *Sweep) Closed(path string) bool {
 	return closed
 }
 
-func (s *Sweep) parse(path string) (n ObjectName, closed bool) {
-	n, ok := ParsePath(s.root, path)
+func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
+	n, ok := rules.ParsePath(s.root, path)
 	issued := ok && n.Incarnation == s.incarnation && s.issued.has(n.Counter)
 	return n, issued && s.images[n.Table] != nil && !s.open.has(n.Counter)
 }
@@ -92,8 +96,8 @@ func (t *tableState) known(yield func(Origin, string) bool) {
 			return
 		}
 	}
-	for body := range t.garbage.bodies {
-		for from, name := range parseGarbage(body).files {
+	for record := range t.garbage.All {
+		for from, name := range record.Files {
 			if !yield(from, name) {
 				return
 			}
@@ -101,28 +105,18 @@ func (t *tableState) known(yield func(Origin, string) bool) {
 	}
 }
 
-// bodies yields every record, held or not.
-func (g *garbageLog) bodies(yield func(string) bool) {
-	for _, h := range g.held {
-		if !yield(string(h.GetRecord())) {
-			return
-		}
-	}
-	g.records(func(_ uint64, body string) bool { return yield(body) })
-}
-
 // Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
 func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
-	image, root, incarnation, issued := c.imageOf(table), c.settings.GetRoot(), c.Incarnation(), c.issuedTokens()
+	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.issuedTokens()
 	if image == nil {
 		return func() []string { return paths }
 	}
 	return func() []string {
 		// A path under a token of this incarnation is live, garbage, an orphan or still being written.
-		doubtful := map[ObjectName]bool{}
+		doubtful := map[rules.ObjectName]bool{}
 		var unknown []string
 		for _, path := range paths {
-			n, ok := ParsePath(root, path)
+			n, ok := rules.ParsePath(root, path)
 			ok = ok && n.Table == table
 			if !ok || n.Incarnation != incarnation || !issued.has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
@@ -133,7 +127,7 @@ func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 		}
 		known := map[string]bool{}
 		for from, name := range image.known {
-			if doubtful[ObjectName{from.Incarnation, table, from.Counter, name}] {
+			if doubtful[rules.ObjectName{Incarnation: from.Incarnation, Table: table, Counter: from.Counter, Name: name}] {
 				known[image.path(from, name)] = true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -36,7 +37,7 @@ type Table struct {
 // tableState is the part of a table that an Image copies.
 type tableState struct {
 	folder
-	rules        rules
+	cached       cachedSpec
 	version      Version
 	revision     uint64
 	lastPosition Position
@@ -59,7 +60,7 @@ type tableState struct {
 	spec              *tampv1.TableSpec // Replaced, never changed.
 	jobs, quarantined int64
 	builds            []string // The catalog's, as of the last job to commit here.
-	garbage           garbageLog
+	garbage           garbage.Log
 
 	imports
 	producers   *btree.Map[string, producer]
@@ -74,8 +75,8 @@ type tableState struct {
 	forgetMs int64
 }
 
-// rules repeats what every commit needs of a table's spec, which is two pointers away.
-type rules struct {
+// cachedSpec repeats what every commit needs of a table's spec, which is two pointers away.
+type cachedSpec struct {
 	fullRunBytes                      uint64
 	fanIn                             uint32
 	appendOnly, restoring, ownPlanner bool
@@ -83,7 +84,7 @@ type rules struct {
 
 func (t *tableState) setSpec(spec *tampv1.TableSpec) {
 	policy := spec.GetPolicy()
-	t.spec, t.rules = spec, rules{
+	t.spec, t.cached = spec, cachedSpec{
 		fullRunBytes: policy.GetFullRunBytes(), fanIn: policy.GetFanIn(), ownPlanner: policy.GetOwnPlanner(),
 		appendOnly: spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, restoring: spec.GetRestoring() != "",
 	}
@@ -120,7 +121,7 @@ func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
 func (t *tableState) AddSizes(to *tampv1.ShardStatus) {
 	to.Bytes += t.size.bytes
 	to.OverlaidRows += t.size.overlaidRows
-	to.GarbageBytes += t.garbage.bytes
+	to.GarbageBytes += t.garbage.Totals().Bytes
 	to.BackupBytes += t.keptBytes
 }
 
@@ -193,11 +194,11 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		Id: uint64(t.table), Incarnation: t.incarnation, Spec: t.spec, Version: uint64(t.version),
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
-		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.bytes, BackupBytes: t.keptBytes,
+		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.Totals().Bytes, BackupBytes: t.keptBytes,
 		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes,
-		GarbageFiles: t.garbage.files, HeldFiles: t.garbage.heldFiles,
+		GarbageFiles: t.garbage.Totals().Files, HeldFiles: t.garbage.Totals().HeldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
-		Importing:          t.importing, UnneededFiles: t.unneeded.files,
+		Importing:          t.importing, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
 	}
 }
@@ -234,7 +235,7 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 
 func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 	t := &Table{tableState: tableState{
-		folder: folder{c.settings.GetRoot(), id}, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
+		folder: folder{c.Settings().GetRoot(), id}, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
 		runs: runstore.NewList(), producers: newProducers(),
 	}}
 	t.setSpec(spec)

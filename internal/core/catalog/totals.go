@@ -105,9 +105,9 @@ func (t *tableState) judgeEmpty(conflict string) *wire.Outcome {
 	case t.size.runs == 0:
 		return nil
 	case t.Tidying():
-		outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q is still removing the runs of a large drop", t.spec.GetName())
+		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q is still removing the runs of a large drop", t.spec.GetName())
 		outcome.Refusal.RetryAfterMs = retryAfterMs
 		return outcome
 	}
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q %s", t.spec.GetName(), conflict)
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q %s", t.spec.GetName(), conflict)
 }

@@ -40,7 +40,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	switch {
 	case t.lastPosition != Position(t.importedRuns):
 		use = "it has been written to"
-	case t.size.runs != t.importedRuns || t.garbage.last > 0 || len(t.kept) > 0 || t.Tidying():
+	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || len(t.kept) > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
 	case t.pins.Len() > 0:
 		use = "a reader has it pinned"
@@ -49,7 +49,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	default:
 		return &wire.Outcome{Table: t.Info()}
 	}
-	return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the import into table %q cannot be undone: %s", name, use)
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the import into table %q cannot be undone: %s", name, use)
 }
 
 // undoImport takes a table that judgeUndo has passed.

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,21 +14,19 @@ import (
 const releaseUnneededBytes = 256 << 10
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
-func (c *Catalog) keepUnneeded(t *Table, body string) {
+func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
 	if t.importedRuns == 0 {
 		return
 	}
-	record, before := parseGarbage(body), t.unneeded.files
-	c.buf = append(c.buf[:0], body[:len(body)-len(record.names)]...)
-	for from, path := range record.files {
+	var files uint64
+	c.buf = garbage.AppendHead(c.buf[:0], record)
+	for from, path := range record.Files {
 		if from == imported {
-			c.buf = runstore.AppendString(runstore.AppendOrigin(c.buf, from), path)
-			t.unneeded.files++
+			c.buf, files = garbage.AppendFile(c.buf, from, path), files+1
 		}
 	}
-	if t.unneeded.files > before {
-		c.buf = runstore.Frame(c.buf, 0)
-		t.unneeded.append(c.buf)
+	if files > 0 {
+		t.unneeded.Append(c.buf, files, record.Bytes)
 		c.withUnneeded.Set(t.table, t)
 	}
 }
@@ -37,31 +35,27 @@ func (c *Catalog) keepUnneeded(t *Table, body string) {
 func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
 	t := c.tables.Get(TableID(req.GetId()))
 	if t == nil {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}
-	if req.GetThrough() > t.unneeded.last {
-		return Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
+	if req.GetThrough() > t.unneeded.Last() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
 	}
 	c.touch(t)
-	through, bytes := t.unneeded.collected, 0
-	for number, body := range t.unneeded.records {
+	through, bytes := t.unneeded.Collected(), 0
+	for number, body := range t.unneeded.Packed {
 		if number > req.GetThrough() || bytes >= releaseUnneededBytes {
 			break
 		}
 		through, bytes = number, bytes+len(body)
 	}
-	t.unneeded.trim(through, func(_ uint64, body string) {
-		record := parseGarbage(body)
-		b := c.beginGarbage(0, record.by) // Their sizes are not kept.
-		for _, path := range record.files {
-			b = runstore.AppendString(runstore.AppendOrigin(b, released), path)
-			t.unneeded.files--
-			t.garbage.files++
-			c.gauges.garbage++
+	t.unneeded.Collect(&wire.Collected{Through: through}, func(record garbage.Record) {
+		var names []byte
+		for _, path := range record.Files {
+			names = garbage.AppendFile(names, released, path)
 		}
-		c.endGarbage(t, b)
+		c.addGarbage(t, names, record.CountFiles(), 0, record.By) // Their sizes are not kept.
 	})
-	if t.unneeded.files == 0 {
+	if t.unneeded.Totals().Files == 0 {
 		c.withUnneeded.Delete(t.table)
 	}
 	return &wire.Outcome{Table: t.Info(), Unfinished: through < req.GetThrough()}
@@ -79,12 +73,12 @@ func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool)
 	return func(yield func(*tampv1.Unneeded) bool) {
 		var paths []string
 		size := 0
-		for number, body := range im.unneeded.records {
-			for _, path := range parseGarbage(body).files {
+		for number, body := range im.unneeded.Packed {
+			for _, path := range garbage.Parse(body).Files {
 				paths = append(paths, path)
 			}
 			size += len(body)
-			if size >= partBytes || number == im.unneeded.last {
+			if size >= partBytes || number == im.unneeded.Last() {
 				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: uint64(im.table), Dropped: im.dropped, Paths: paths, Through: number}) {
 					return
 				}

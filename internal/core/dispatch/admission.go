@@ -107,7 +107,7 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	if reason == "" {
 		return nil
 	}
-	refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s", reason)
+	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s", reason)
 	refusal.Refusal.RetryAfterMs = retryAfterMs
 	return refusal
 }

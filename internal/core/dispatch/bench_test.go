@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,12 +28,12 @@ func BenchmarkJob(b *testing.B) {
 		req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 		for i := range runs {
 			f := &tampv1.File{
-				Path:  catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i),
+				Path:  rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i),
 				Bytes: rows << 10, Rows: rows, MinKey: key, MaxKey: key, Digest: &rows,
 			}
 			req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{f}})
 		}
-		return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
+		return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 	}
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, tables-1)
 	for i := range b.N {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -63,10 +64,10 @@ func (r *rig) lead() {
 func (r *rig) commit(lease *wire.Outcome, window int64, sizes ...uint64) {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	for i, size := range sizes {
-		path := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
+		path := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: size, Rows: size, Tombstones: new(uint64)}}})
 	}
-	r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 }
 
 func beginIngest(table string) *wire.Command {

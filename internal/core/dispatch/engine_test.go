@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -53,7 +54,7 @@ func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (by
 			cuts, cut = cuts[1:], !e.ignoresCuts
 		}
 		if f == nil || cut || (f.Bytes >= target && r.key != rows[i-1].key) {
-			prefix := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), lease.GetLease().GetToken())
+			prefix := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), lease.GetLease().GetToken())
 			e.jobPrefixes[prefix[:len(prefix)-1]] = lease.GetLease().GetJob() != nil
 			f = &tampv1.File{Path: fmt.Sprint(prefix, len(run.Files)), MinKey: key}
 			if run.Files = append(run.Files, f); !e.countsNoTombstones {
@@ -70,7 +71,7 @@ func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (by
 		e.objects[f.Path] = append(e.objects[f.Path], r)
 	}
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), Runs: []*tampv1.Run{run}, Drops: drops, Replaces: e.replaces}
-	e.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}})
+	e.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 	return bytes
 }
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -34,7 +35,7 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	for i := range c.inputs {
 		packedBytes += c.inputs[i].PackedBytes()
 	}
-	if small := min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()); !c.purge && c.bytes() < small && packedBytes <= catalog.MaxJobPackedBytes {
+	if small := min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()); !c.purge && c.bytes() < small && packedBytes <= rules.MaxJobPackedBytes {
 		return nil
 	}
 	runs := make([]catalog.Run, len(c.inputs))
@@ -159,7 +160,7 @@ func (p *partPlanner) spares(island *catalog.Island) bool {
 // jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata. A job can always fill one output.
 func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
 	jobBytes := max(p.policy.GetFullRunBytes(), p.policy.GetTargetFileBytes())
-	return max(float64(bytes)/float64(jobBytes), float64(packedBytes)/(catalog.MaxJobPackedBytes/2))
+	return max(float64(bytes)/float64(jobBytes), float64(packedBytes)/(rules.MaxJobPackedBytes/2))
 }
 
 // cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,17 +19,17 @@ func TestRoundsOfManyMergesAreDecidedAFewAtATime(t *testing.T) {
 	commit := func(lease *wire.Outcome, window int64, offset, count int) {
 		token, run := lease.GetLease().GetToken(), &tampv1.Run{Window: window}
 		for n := range count {
-			path := fmt.Sprint(catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
+			path := fmt.Sprint(rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
 			run.Files = append(run.Files, &tampv1.File{Path: path, Bytes: 1 << 30, Rows: 2, MinKey: key(4*n + offset), MaxKey: key(4*n + offset + 3)})
 		}
-		r.apply(&wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})}})
+		r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})}})
 	}
 	for i := range uint64(merges) {
 		window, positions := int64(i), []uint64{2*i + 1, 2*i + 2}
 		commit(r.apply(beginIngest("t")), window, 0, files)
 		commit(r.apply(beginIngest("t")), window, 2, files)
 		round := &wire.MergeRound{MayCut: true, Parts: []*wire.Part{{Position: positions[0], MinKey: key(0), MaxKey: key(3)}}}
-		commit(r.grant(&wire.Grant{Table: catalog.MaxShards, Window: window, Positions: positions, Round: round}), window, 0, 1)
+		commit(r.grant(&wire.Grant{Table: rules.MaxShards, Window: window, Positions: positions, Round: round}), window, 0, 1)
 	}
 	r.Lead()
 	decided := 0

@@ -2,6 +2,7 @@ package door
 
 import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -46,20 +47,20 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 
 // commitOf packs a commit, and keeps no part of the request.
 func commitOf(id uint64, commit *tampv1.CommitRequest, shards uint32) (Call, *tampv1.Refusal) {
-	if err := catalog.CheckCommit(commit); err != nil {
+	if err := rules.CheckCommit(commit); err != nil {
 		return Call{}, badRequest(err)
 	}
 	m := new(struct {
 		command wire.Command
 		op      wire.Command_Result
 	})
-	m.command.Op, m.op.Result = &m.op, catalog.ResultOf(commit)
+	m.command.Op, m.op.Result = &m.op, rules.ResultOf(commit)
 	return Call{ID: id, Shard: shardOf(&m.command, shards), Command: &m.command, resultBytes: len(m.op.Result)}, nil
 }
 
 // Route checks a command and finds its shard.
 func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) {
-	if err := catalog.Check(cmd); err != nil {
+	if err := rules.Check(cmd); err != nil {
 		return Call{}, badRequest(err)
 	}
 	return Call{ID: id, Shard: shardOf(cmd, shards), Command: cmd, resultBytes: len(cmd.GetResult())}, nil
@@ -79,9 +80,9 @@ func shardOf(cmd *wire.Command, shards uint32) uint32 {
 		return req.GetShard() % shards
 	}
 	if name := cmd.TableName(); name != "" {
-		return catalog.ShardOf(name, shards)
+		return rules.ShardOf(name, shards)
 	}
-	return catalog.ShardOfTableID(cmd.TableID()) % shards
+	return rules.ShardOfTableID(cmd.TableID()) % shards
 }
 
 // AnswerOf turns an outcome into the client's answer, and takes the outcome over.
@@ -97,7 +98,7 @@ func FillAnswer(answer *tampv1.Answer, outcome *wire.Outcome, inputs *catalog.In
 	lease := outcome.GetLease()
 	if lease != nil && lease.GetBlockTokens() == 0 {
 		lease.TableId = outcome.GetTableId()
-		lease.Prefix = catalog.Prefix(outcome.GetRoot(), catalog.TableID(outcome.GetTableId()), lease.GetToken())
+		lease.Prefix = rules.Prefix(outcome.GetRoot(), catalog.TableID(outcome.GetTableId()), lease.GetToken())
 		if job := lease.GetJob(); job != nil {
 			job.ProtoReflect().SetUnknown(inputs.Encode(outcome.GetPackedInputs(), outcome.GetRoot(), catalog.TableID(outcome.GetTableId())))
 		}

@@ -3,7 +3,6 @@ package door
 import (
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,7 +18,7 @@ func TestTheRefusalOfAChangeThatWasResentIsInDoubt(t *testing.T) {
 			r.Report(0, 2, &wire.Report{Term: 2, Number: 1, Door: r.boot})
 			r.Advance(0)
 		}
-		refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table has moved on")
+		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table has moved on")
 		refusal.Id = r.sent[0].id
 		r.Report(0, 1, &wire.Report{Term: 1, Number: 2, Door: r.boot, Outcomes: []*wire.Outcome{refusal}})
 		r.Advance(0)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -98,7 +98,7 @@ func (d *Door) hold(s *Session, call Call) {
 		r.delayed++
 	}
 	if len(s.held) >= maxHeldCalls {
-		outcome := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the coordinators are short of CPU, so new ingests wait for jobs")
+		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the coordinators are short of CPU, so new ingests wait for jobs")
 		outcome.Refusal.RetryAfterMs = overloadRetryMs
 		d.answer(s, call.ID, outcome)
 		return

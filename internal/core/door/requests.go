@@ -1,7 +1,6 @@
 package door
 
 import (
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,9 +30,9 @@ func (r leaseRequests) refusal(cmd *wire.Command) *wire.Outcome {
 	var outcome *wire.Outcome
 	switch table := cmd.TableName(); {
 	case table != "" && r.byTable[table] >= maxTableRequests:
-		outcome = catalog.Refuse(throttled, "table %q has %d requests for leases waiting at this node, which is its limit", table, maxTableRequests)
+		outcome = wire.Refuse(throttled, "table %q has %d requests for leases waiting at this node, which is its limit", table, maxTableRequests)
 	case cmd.GetOwner() != 0 && r.byOwner[cmd.GetOwner()] >= maxOwnerRequests:
-		outcome = catalog.Refuse(throttled, "this client or its credential has %d requests for leases waiting at one shard, which is its limit", maxOwnerRequests)
+		outcome = wire.Refuse(throttled, "this client or its credential has %d requests for leases waiting at one shard, which is its limit", maxOwnerRequests)
 	default:
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/level0"
 	"github.com/quarrystone/tamp/internal/core/level0/wire"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -37,7 +38,7 @@ func TestAnOldCollectedNamesTheSameGarbage(t *testing.T) {
 		// One run of one file, packed as level 0 did: an empty partition, the window, no position, 1 byte and no origin.
 		run := fmt.Sprintf("\x00%c\x00\x01\x00\x00\x00\x00\x00\x00\x0d0123456789.rs\x01\x01\x01a\x01z\x00\x00", 2*((counter-1)/runs))
 		do(&wire.Command{Op: &wire.Command_Result{Result: &wire.Result{Token: token, Runs: fmt.Sprintf("%c%s", len(run), run)}}})
-		paths = append(paths, catalog.Prefix("tamp", table, token)+"0123456789.rs")
+		paths = append(paths, rules.Prefix("tamp", table, token)+"0123456789.rs")
 	}
 	drop(0, 0)
 	do(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}})

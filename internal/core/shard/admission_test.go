@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,8 +16,8 @@ func createTable(name string) *wire.Command {
 func TestAShortageStopsLargeTablesFirstAndNeverAMajorityThatHasRoom(t *testing.T) {
 	l, tokens := newLone(t, 1)
 	l.do(t, createTable("small"))
-	file := &tampv1.File{Path: catalog.Prefix("tamp", l.catalog.Table("t").ID(), tokens[0]) + "0", Bytes: 1, Rows: 1}
-	result := catalog.ResultOf(&tampv1.CommitRequest{Token: tokens[0], Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
+	file := &tampv1.File{Path: rules.Prefix("tamp", l.catalog.Table("t").ID(), tokens[0]) + "0", Bytes: 1, Rows: 1}
+	result := rules.ResultOf(&tampv1.CommitRequest{Token: tokens[0], Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
 	l.do(t, &wire.Command{Op: &wire.Command_Result{Result: result}})
 
 	l.replica = newTrio()[0].replica // The leader asks it only who holds the seats.

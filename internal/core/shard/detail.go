@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,7 +17,7 @@ func (s *Shard) Detail(now time.Duration, table string) *tampv1.NodeDetail {
 	}
 	detail.WorstTables = s.catalog.Worst()
 	s.takeCensus(now)
-	if table != "" && catalog.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {
+	if table != "" && rules.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {
 		detail.Diagnosis = &tampv1.Diagnosis{} // Left empty, it says that there is no such table.
 	}
 	if t := s.catalog.Table(table); t != nil {

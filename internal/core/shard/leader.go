@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/batcher"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -54,7 +55,7 @@ type request struct {
 	requestID
 	link    *doorLink
 	command *wire.Command
-	work    int // See catalog.Work. It is set only for a command from the queue.
+	work    int // See rules.Work. It is set only for a command from the queue.
 }
 
 type proposal struct {
@@ -100,7 +101,7 @@ func (l *leader) confirmLevel(r request) {
 		switch refusal := l.catalog.RefuseAboveLevel(r.command); {
 		case l.leader != l: // The door sends it to the next leader.
 		case err != nil:
-			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the shard's leader cannot confirm its level for now"))
+			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the shard's leader cannot confirm its level for now"))
 		case refusal != nil:
 			l.answer(r, refusal)
 		default:
@@ -126,7 +127,7 @@ func (l *leader) take(r request) {
 		l.answer(r, refusal)
 	} else {
 		l.declined.add(l.now, cmd.GetDecline())
-		r.work = catalog.Work(cmd)
+		r.work = rules.Work(cmd)
 		l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
 	}
 }
@@ -142,7 +143,7 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 		return
 	}
 	if build := claim.GetPoll().GetBuild(); catalog.Blocked(l.catalog.Settings(), build) {
-		refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "an operator has blocked the build %q", build)
+		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "an operator has blocked the build %q", build)
 		refusal.Refusal.RetryAfterMs = blockedRetryMs
 		l.answer(r, refusal)
 		return
@@ -237,7 +238,7 @@ func (l *leader) appendGrants(requests []request) []request {
 		r := l.claims[served]
 		claim := r.command.GetClaim()
 		if l.declined.has(claimID(claim)) {
-			l.answer(r, catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
+			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
 			continue
 		}
 		var grant *wire.Grant

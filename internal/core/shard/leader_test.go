@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -83,7 +83,7 @@ func (l *lone) await(t *testing.T, id uint64, syncTime time.Duration) *wire.Outc
 }
 
 func commitOf(token *tampv1.Token) *wire.Command {
-	return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(&tampv1.CommitRequest{Token: token})}}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token})}}
 }
 
 // Renewals that took turns with results fell so far behind a slow disk that held leases ran out.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,10 +20,10 @@ func beginIngest(table string) *wire.Command {
 func resultOf(lease *wire.Outcome, rows ...uint64) *wire.Command {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	for i, n := range rows {
-		path := catalog.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
+		path := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: n, Rows: n}}})
 	}
-	return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 }
 
 func (l *lone) claim() *wire.Command {

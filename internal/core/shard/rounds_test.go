@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,10 +21,10 @@ func TestManyLargeMergesStartInEntriesOfBoundedSize(t *testing.T) {
 		run := &tampv1.Run{Window: int64(i / 2)}
 		for n := range files {
 			first := 4*n + 2*(i%2) // Each file overlaps two of the cell's other run.
-			path := fmt.Sprint(catalog.Prefix("tamp", catalog.MaxShards, token), n)
+			path := fmt.Sprint(rules.Prefix("tamp", rules.MaxShards, token), n)
 			run.Files = append(run.Files, &tampv1.File{Path: path, Bytes: 1 << 30, Rows: 2, MinKey: key(first), MaxKey: key(first + 3)})
 		}
-		result := catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})
+		result := rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}})
 		wantCommitted(t, l.do(t, &wire.Command{Op: &wire.Command_Result{Result: result}}))
 	}
 	var claims []uint64

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -59,7 +58,7 @@ func (l *leader) refuseGrowth(table string) *wire.Outcome {
 	if l.shortage(0) == "" {
 		reason += fmt.Sprintf(", and table %q is among the largest, with %d files", table, files)
 	}
-	refusal := catalog.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s: merge or drop files, or give the coordinators more", reason)
+	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s: merge or drop files, or give the coordinators more", reason)
 	refusal.Refusal.RetryAfterMs = shortageRetryMs
 	return refusal
 }

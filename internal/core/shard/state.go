@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
 	"github.com/quarrystone/tamp/internal/core/level0"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,7 +32,7 @@ type State struct {
 
 // NewState returns the state before a shard's first entry.
 func NewState(genesis *tampv1.Genesis, shard uint32) *State {
-	s := stateOf(catalog.New(shard, catalog.FirstIncarnation(genesis, shard), genesis.GetSettings()))
+	s := stateOf(catalog.New(shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()))
 	s.genesis = genesis
 	return s
 }

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -48,7 +48,7 @@ func (p *plan) noisyPrefix() string { return "noisy-" + p.Name }
 func (p *plan) noisyTable(kind string) *tampv1.TableSpec {
 	for i := 0; ; i++ {
 		name := fmt.Sprint(p.noisyPrefix(), "-", kind, i)
-		if catalog.ShardOf(name, p.Shards) == catalog.ShardOf(p.tableName(0), p.Shards) {
+		if rules.ShardOf(name, p.Shards) == rules.ShardOf(p.tableName(0), p.Shards) {
 			return &tampv1.TableSpec{Name: name, Format: p.noisyPrefix()}
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -64,7 +65,7 @@ func servedBefore(t *testing.T) (listings []*tampv1.Listing) {
 func expectListing(t *testing.T, n *node.Node, want *tampv1.Listing) {
 	name := want.GetTable().GetSpec().GetName()
 	got := &tampv1.Listing{}
-	read(t, n, catalog.ShardOf(name, n.Genesis().GetShards()), func(c *catalog.Catalog) {
+	read(t, n, rules.ShardOf(name, n.Genesis().GetShards()), func(c *catalog.Catalog) {
 		got.Table = c.Table(name).Info()
 		c.Table(name).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			got.Runs = append(got.Runs, run)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/logstore"
@@ -250,16 +251,16 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 // commit or import of each run is recognised.
 func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 	name := table.Spec().GetName()
-	out := []any{catalog.ShardOf(name, shards)}
+	out := []any{rules.ShardOf(name, shards)}
 	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		run = &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files}
 		if strings.HasPrefix(run.Files[0].Path, "old/") {
 			out = append(out, c.JudgeImport(&tampv1.ImportRequest{Table: name, Id: uint64(table.ID()), Runs: []*tampv1.Run{run}}).GetPresent())
 		} else {
-			object, _ := catalog.ParsePath("tamp", run.Files[0].Path)
+			object, _ := rules.ParsePath("tamp", run.Files[0].Path)
 			token := &tampv1.Token{Incarnation: object.Incarnation, Shard: c.Shard(), Counter: object.Counter}
 			var result wire.Result
-			result.Unpack(catalog.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}}))
+			result.Unpack(rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{run}}))
 			out = append(out, result.Fingerprint)
 		}
 		return true

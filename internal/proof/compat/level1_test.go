@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -20,7 +21,7 @@ func (s *script) blocks(round string) {
 	}
 	runOf := func(token *tampv1.Token, window int64) []*tampv1.Run {
 		return []*tampv1.Run{{Window: window, Files: []*tampv1.File{{
-			Path: catalog.Prefix("tamp", catalog.TableID(id), token) + "a.f", Bytes: 100, Rows: 2, MinKey: []byte("a"), MaxKey: []byte("z"),
+			Path: rules.Prefix("tamp", catalog.TableID(id), token) + "a.f", Bytes: 100, Rows: 2, MinKey: []byte("a"), MaxKey: []byte("z"),
 			Digest: new(uint64(5)), ColumnDigest: new(uint64(6)), Checksum: new(uint32(7)), Tombstones: new(uint64(1)),
 		}}}}
 	}
@@ -39,7 +40,7 @@ func (s *script) parts(round string) {
 		req := &tampv1.CommitRequest{Token: lease.Token}
 		for i, ends := range keys {
 			req.Runs = append(req.Runs, &tampv1.Run{Partition: "eu", Window: 7, Files: []*tampv1.File{{
-				Path: fmt.Sprint(catalog.Prefix("tamp", catalog.TableID(id), lease.Token), i), Bytes: 100, Rows: 1, MinKey: []byte(ends[:1]), MaxKey: []byte(ends[1:]),
+				Path: fmt.Sprint(rules.Prefix("tamp", catalog.TableID(id), lease.Token), i), Bytes: 100, Rows: 1, MinKey: []byte(ends[:1]), MaxKey: []byte(ends[1:]),
 			}}})
 		}
 		s.apply(result(req))
@@ -52,7 +53,7 @@ func (s *script) parts(round string) {
 
 	cut := s.grant(id, `window: 7 positions: [4, 5] round {parts {position: 4 min_key: "a" max_key: "z"}}`)
 	s.apply(result(&tampv1.CommitRequest{Token: cut.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{
-		Path: catalog.Prefix("tamp", catalog.TableID(id), cut.Token) + "cut", Bytes: 100, Rows: 1, MinKey: []byte("b"), MaxKey: []byte("y"),
+		Path: rules.Prefix("tamp", catalog.TableID(id), cut.Token) + "cut", Bytes: 100, Rows: 1, MinKey: []byte("b"), MaxKey: []byte("y"),
 	}}}}}))
 	s.do(`merge_step {table: %d merge: %d round {number: 1 parts {min_key: "a" max_key: "z"}}}`, id, cut.Job.Merge)
 

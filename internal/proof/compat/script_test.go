@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -48,7 +49,7 @@ func (s *script) do(format string, args ...any) *wire.Outcome {
 }
 
 func (s *script) create(name, spec string) (string, uint64) {
-	for catalog.ShardOf(name, shards) != s.Shard() {
+	for rules.ShardOf(name, shards) != s.Shard() {
 		name += "'"
 	}
 	return name, s.do(`create_table {spec {name: %q format: "f" %s}}`, name, spec).GetTable().GetId()
@@ -62,7 +63,7 @@ func (s *script) alter(name, change string, args ...any) {
 func (s *script) commit(lease *tampv1.Lease, req *tampv1.CommitRequest, window int64, rows ...uint64) {
 	req.Token = lease.Token
 	table, _ := s.TableOfToken(wire.TokenOf(lease.Token))
-	prefix := catalog.Prefix("tamp", table, lease.Token)
+	prefix := rules.Prefix("tamp", table, lease.Token)
 	for i, n := range rows {
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: "eu", Window: window, Files: []*tampv1.File{{
 			Path: fmt.Sprint(prefix, i, ".f"), Bytes: 100 * n, Rows: n, MinKey: []byte("a"), MaxKey: []byte("z\xff"), Digest: new(n), Blob: []byte("blob"),
@@ -72,7 +73,7 @@ func (s *script) commit(lease *tampv1.Lease, req *tampv1.CommitRequest, window i
 }
 
 func result(req *tampv1.CommitRequest) *wire.Command {
-	return &wire.Command{Op: &wire.Command_Result{Result: catalog.ResultOf(req)}}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 }
 
 func (s *script) grant(table uint64, what string) *tampv1.Lease {
@@ -146,7 +147,7 @@ func (s *script) mending(round string) {
 	s.alter(name, `policy {fan_in: 3} format_options: "o" deleting_paused: false`)
 	ingest := func() *tampv1.Lease { return s.do(`begin_ingest {table: %q}`, name).GetLease() }
 	lease := ingest()
-	prefix := catalog.Prefix("tamp", catalog.TableID(id), lease.Token)
+	prefix := rules.Prefix("tamp", catalog.TableID(id), lease.Token)
 	s.apply(result(&tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{
 		{Path: prefix + "a.f", Bytes: 1 << 40, Rows: 1 << 33, MinKey: []byte("a"), MaxKey: []byte("b")},
 		{Path: prefix + "c.f", Bytes: 1, Rows: 1, MinKey: []byte("c"), MaxKey: []byte("c")},

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -52,7 +52,7 @@ func (t *playTable) resume(ctx context.Context) error {
 // shortJobs times 100 short jobs on 8 slots, alone and then beside a backlog of long ones, in the same shard or another.
 func (p *play) shortJobs(ctx context.Context, sameShard bool) error {
 	const jobs = 100
-	shardOf := func(suffix string) uint32 { return catalog.ShardOf(p.name+suffix, p.cluster.genesis.GetShards()) }
+	shardOf := func(suffix string) uint32 { return rules.ShardOf(p.name+suffix, p.cluster.genesis.GetShards()) }
 	suffix := "-long"
 	for i := 0; i < 1000 && (shardOf(suffix) == shardOf("-beside_s")) != sameShard; i++ {
 		suffix = fmt.Sprint("-long", i)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -54,7 +55,7 @@ func (o *operator) oldRun(spec *tampv1.TableSpec, table uint64) *tampv1.Run {
 // reserve takes the step that package api takes before an import. It repeats it until it has an outcome.
 func (o *operator) reserve(request *tampv1.ImportRequest, done func(granted bool)) {
 	cmd := &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(request)}}
-	if catalog.ShardOfTableID(catalog.TableID(request.GetId())) == catalog.LedgerShard {
+	if rules.ShardOfTableID(catalog.TableID(request.GetId())) == catalog.LedgerShard {
 		done(true)
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -28,7 +28,7 @@ func (w *writer) begin(table string, done func(*tampv1.Lease)) {
 		})
 		return
 	}
-	shard := catalog.ShardOf(table, w.plan.genesis.GetShards())
+	shard := rules.ShardOf(table, w.plan.genesis.GetShards())
 	b := w.blocks[shard]
 	if b == nil || b.used == b.lease.GetBlockTokens() || w.now > b.askedAt+3*w.plan.lease() && !w.misbehaves() {
 		w.takeBlock(shard, func(taken bool) {

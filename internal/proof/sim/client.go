@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -323,7 +324,7 @@ func readCatalog[T any](caller *process, h *host, take func(*catalog.Catalog) fu
 // read asks any replica of a table's shard, and records the answer. Done gets nil if there was none.
 func (c *client) read(request *check.Read, done func(*check.Read)) {
 	name, sent := request.GetList().GetTable()+request.GetGet().GetTable(), c.now
-	hosts := c.hostsOf(c.groups[catalog.ShardOf(name, c.plan.genesis.GetShards())])
+	hosts := c.hostsOf(c.groups[rules.ShardOf(name, c.plan.genesis.GetShards())])
 	if len(hosts) == 0 {
 		c.after(100*ms, func() { done(nil) })
 		return

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -84,7 +85,7 @@ func (o *operator) rest() {
 
 // peek returns a leader's catalog, which the operator's status page would show, or nil.
 func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
-	if h := w.leaderOf(w.groups[catalog.ShardOf(spec.GetName(), w.plan.genesis.GetShards())]); h != nil {
+	if h := w.leaderOf(w.groups[rules.ShardOf(spec.GetName(), w.plan.genesis.GetShards())]); h != nil {
 		return h.shard.Catalog()
 	}
 	return nil

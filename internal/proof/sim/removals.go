@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -90,7 +91,7 @@ func (c *client) mend(spec *tampv1.TableSpec, done func()) {
 				return
 			}
 			h := c.hold(a.GetLease(), done)
-			if name, _ := catalog.ParsePath(root, a.GetLease().GetPrefix()+"0"); name.Table != catalog.TableID(r.GetTable().GetId()) {
+			if name, _ := rules.ParsePath(root, a.GetLease().GetPrefix()+"0"); name.Table != catalog.TableID(r.GetTable().GetId()) {
 				h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
 				return
 			}
@@ -118,7 +119,7 @@ func startFollower(c *client) {
 	var next func()
 	rest := func() { c.after(c.between(0, 200*ms), next) }
 	next = func() {
-		hosts, sent, since, old := c.hostsOf(c.groups[catalog.ShardOf(list.GetTable(), c.plan.genesis.GetShards())]), c.now, cursor, runs
+		hosts, sent, since, old := c.hostsOf(c.groups[rules.ShardOf(list.GetTable(), c.plan.genesis.GetShards())]), c.now, cursor, runs
 		if c.weather.drained {
 			return
 		}

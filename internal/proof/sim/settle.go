@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -163,8 +163,8 @@ func (w *world) leftovers() []string {
 		if w.store.imported[path] != 0 {
 			return !w.store.released[path]
 		}
-		name, _ := catalog.ParsePath(root, path)
-		return name.Incarnation != w.leaderOf(w.groups[catalog.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
+		name, _ := rules.ParsePath(root, path)
+		return name.Incarnation != w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -55,10 +55,10 @@ func (w *world) startStore() {
 	s.imported, s.released = map[string]uint64{}, map[string]bool{}
 	s.own, s.backups = map[string][]byte{}, map[backup.ID]*savedBackup{}
 	// The first table of the first shard has this id.
-	const table = catalog.MaxShards
+	const table = rules.MaxShards
 	own := w.plan.genesis.GetIncarnation()
 	s.foreign = []string{
-		fmt.Sprintf("tamp/%08x/%d/1-of-another-cluster", own+2*catalog.MaxShards, table),
+		fmt.Sprintf("tamp/%08x/%d/1-of-another-cluster", own+2*rules.MaxShards, table),
 		fmt.Sprintf("tamp/%08x/%d/99999999-never-issued", own, table),
 		fmt.Sprintf("tamp/%08x/%d/01-not-as-tamp-writes-it", own, table),
 		fmt.Sprintf("tamp/%08x/%d/notes.txt", own, table),
@@ -114,7 +114,7 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 
 func (w *world) remove(path string) {
 	w.checkNotBackedUp(path)
-	name, _ := catalog.ParsePath(root, path)
+	name, _ := rules.ParsePath(root, path)
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && w.store.requestedBy.wokeAt > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -28,7 +28,7 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 	// Looking up a hash tells a timing observer nothing of any secret.
 	sum := sha256.Sum256([]byte(secret))
 	if subtle.ConstantTimeCompare(sum[:], k.root[:]) == 1 {
-		return context.WithValue(ctx, callerKey{}, callerWith(sum, catalog.RootName, tampv1.Role_ROLE_ADMIN)), func() {}, nil
+		return context.WithValue(ctx, callerKey{}, callerWith(sum, rules.RootName, tampv1.Role_ROLE_ADMIN)), func() {}, nil
 	}
 	needsFresh := r&inOutage == 0
 	v, err := k.find(ctx, sum, needsFresh)

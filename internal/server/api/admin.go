@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -60,7 +61,7 @@ func (s *Service) locateRemoval(ctx context.Context, req *tampv1.AlterTableReque
 		return
 	}
 	var image *catalog.Image
-	err := s.withTable(ctx, catalog.ShardOf(req.Table, genesis.Shards), req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
+	err := s.withTable(ctx, rules.ShardOf(req.Table, genesis.Shards), req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
 	if err == nil {
 		req.Remove.In = image.Locate(req.Remove.Path)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -29,7 +30,7 @@ func (s *Service) listBackup(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Li
 	case genesis.GetSettings().GetStore().GetEndpoint() == "":
 		return badRequest(errors.New("the cluster is metadata only, so it has no backups"))
 	}
-	if err := catalog.CheckTableName(req.Table); err != nil {
+	if err := rules.CheckTableName(req.Table); err != nil {
 		return badRequest(err)
 	}
 	id, err := backup.ParseID(req.Backup)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -166,7 +167,7 @@ func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.C
 
 // withTable is readShard for a table that must exist.
 func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Catalog, *catalog.Table)) error {
-	if err := catalog.CheckTableName(name); err != nil {
+	if err := rules.CheckTableName(name); err != nil {
 		return badRequest(err)
 	}
 	found := false

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 )
 
 const (
@@ -38,7 +38,7 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 	if err != nil {
 		return err
 	}
-	return r.ofShard(ctx, s, catalog.ShardOf(table, genesis.Shards))
+	return r.ofShard(ctx, s, rules.ShardOf(table, genesis.Shards))
 }
 
 // ofShard answers here if this node has a replica of the shard, and otherwise through a node that has.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -30,7 +31,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := s.vetStore(ctx, req); err != nil {
 		return nil, err
 	}
-	if catalog.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
+	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {
 			return nil, err
@@ -45,7 +46,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if !catalog.ChangesSettings(req.Settings) {
+	if !cluster.ChangesSettings(req.Settings) {
 		return newest.GetSettings(), nil
 	}
 	return decided.GetCluster().GetSettings(), nil

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/server/overview"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -45,7 +45,7 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	if err != nil {
 		return nil, err
 	}
-	if err := catalog.CheckTableName(req.Table); req.Table != "" && err != nil {
+	if err := rules.CheckTableName(req.Table); req.Table != "" && err != nil {
 		return nil, badRequest(err)
 	}
 	var gathering sync.WaitGroup

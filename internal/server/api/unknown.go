@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -30,6 +31,6 @@ func (s *Service) FindUnknown(ctx context.Context, req *tampv1.FindUnknownReques
 			return nil
 		},
 		send: func(r *tampv1.FindUnknownResponse) error { resp = r; return nil },
-	}.ofShard(ctx, s, catalog.ShardOfTableID(catalog.TableID(req.TableId))%genesis.Shards)
+	}.ofShard(ctx, s, rules.ShardOfTableID(catalog.TableID(req.TableId))%genesis.Shards)
 	return resp, err
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -67,7 +67,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	check(t, err)
 	// The page is served by the one member that has no replica of the table.
 	table, format, outsider := markup("table"), markup("format"), uint64(1+2+3+4)
-	replicas := status.Placement.Holders(catalog.ShardOf(table, 3))
+	replicas := status.Placement.Holders(rules.ShardOf(table, 3))
 	for _, id := range replicas {
 		outsider -= id
 	}

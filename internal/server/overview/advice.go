@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -212,7 +212,7 @@ func Recovery(node *tampv1.NodeStatus) string {
 
 // diagnose adds what the doors know to the leader's findings. It returns nil if there is no such table.
 func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
-	id := catalog.ShardOf(table, c.Genesis.Shards)
+	id := rules.ShardOf(table, c.Genesis.Shards)
 	var d *tampv1.Diagnosis
 	if leader := find(c.Shards, id); leads(leader) {
 		d = statusOf(c.ClusterStatus, leader.Leader).GetDetail().GetDiagnosis()

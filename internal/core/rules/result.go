@@ -1,7 +1,9 @@
-package catalog
+package rules
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,6 +15,71 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// CheckCommit is Check for a commit.
+func CheckCommit(req *tampv1.CommitRequest) error {
+	if err := checkSize(req.SizeVT()); err != nil {
+		return err
+	}
+	if (req.GetProducer() == "") != (req.GetSequence() == 0) {
+		return errors.New("a producer and a sequence, from 1, go together")
+	}
+	files := 0
+	for _, run := range req.GetRuns() {
+		if err := checkText("a partition", run.GetPartition(), maxLabelBytes); err != nil {
+			return err
+		}
+		files += max(1, len(run.GetFiles()))
+		for _, f := range run.GetFiles() {
+			if err := checkFile(f); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(checkToken(req.GetToken()), checkReplacement(req),
+		atMost("the number of files", files, MaxCommitFiles),
+		checkText("the path to replace", req.GetReplaces(), maxPathBytes),
+		checkText("the producer", req.GetProducer(), maxLabelBytes),
+		atMost("the count of dropped rows", max(req.GetDrops().GetOverwritten(), req.GetDrops().GetTombstones()), maxDrops))
+}
+
+func checkFile(f *tampv1.File) error {
+	if err := checkText("a path", f.GetPath(), maxPathBytes); err != nil {
+		return err
+	}
+	err := cmp.Or(
+		atMost("a key's length", max(len(f.GetMinKey()), len(f.GetMaxKey())), maxKeyBytes),
+		atMost("the blob's length", len(f.GetBlob()), maxBlobBytes),
+		atMost("the size", f.GetBytes(), maxFileCount),
+		atMost("the row count", f.GetRows(), maxFileCount))
+	if err != nil {
+		return fmt.Errorf("file %q: %w", f.GetPath(), err)
+	}
+	return nil
+}
+
+func checkReplacement(req *tampv1.CommitRequest) error {
+	r := req.GetReplace()
+	switch {
+	case r == nil:
+		return nil
+	case r.GetTableId() == 0 || r.GetCells() == nil:
+		return errors.New("replacing cells needs the id and the incarnation of the table that was read, and the range of the cells")
+	case req.GetReplaces() != "":
+		return errors.New("a commit replaces either cells or a quarantined run, not both")
+	}
+	for i, read := range r.GetRead() {
+		if cell := CellRead(read); !cell.In(r.GetCells()) || (i > 0 && CellRead(r.GetRead()[i-1]).Compare(cell) >= 0) {
+			return fmt.Errorf("%s is outside the cells to replace, or out of order: give each cell of the listing once, in its order", cell.Describe())
+		}
+	}
+	return cmp.Or(checkCells(r.GetCells()), atMost("the number of cells to replace", len(r.GetRead()), MaxReplacedCells))
+}
+
+// CellRead returns the cell that a writer says it has read.
+func CellRead(read *tampv1.CellVersion) runstore.Cell {
+	return runstore.Cell{Partition: read.GetPartition(), Window: read.GetWindow()}
+}
 
 // ResultOf does the part of a commit that needs no state, so that it is done once, by the client's own
 // stream, and not on the step loop of every replica. It returns a packed wire.Result, and keeps nothing of req.
@@ -41,16 +108,14 @@ func ResultOf(req *tampv1.CommitRequest) string {
 // appendRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
 func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
 	for _, run := range runs {
-		b = runstore.AppendRun(b, Place{Cell: cellOf(run)}, Origin{}, run.GetFiles(), prefixLen)
+		b = runstore.AppendRun(b, runstore.Place{Cell: CellOf(run)}, runstore.Origin{}, run.GetFiles(), prefixLen)
 	}
 	return b
 }
 
-// packImported packs runs whose files' names are their whole paths.
-func packImported(runs ...*tampv1.Run) string { return string(appendRuns(nil, runs, 0)) }
-
-func cellOf(run *tampv1.Run) Cell {
-	return Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
+// CellOf returns a run's cell.
+func CellOf(run *tampv1.Run) runstore.Cell {
+	return runstore.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
 }
 
 // checkOutputs checks what attempts and ingests have in common, and returns the prefix of their paths.
@@ -61,9 +126,9 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 		files := run.GetFiles()
 		for i, f := range files {
 			if len(paths) == 0 {
-				var in folder
+				var in Folder
 				in, prefix = prefixOf(f.GetPath(), r.Token)
-				r.Root, r.Table = in.root, in.table
+				r.Root, r.Table = in.Root, in.Table
 			}
 			name, ok := strings.CutPrefix(f.GetPath(), prefix)
 			switch {
@@ -89,20 +154,20 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 }
 
 // prefixOf returns as much of a path as could be a token's prefix, or "", and the folder that it would be in.
-func prefixOf(path string, token wire.Token) (folder, string) {
+func prefixOf(path string, token wire.Token) (Folder, string) {
 	const incarnationBytes = len("/01234567")
 	end := append(strconv.AppendUint(append(make([]byte, 0, 24), '/'), token.Counter, 10), '-')
 	tableEnd := max(strings.LastIndex(path, string(end)), 0)
 	rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
 	if rootEnd < 0 || token.Counter == 0 {
-		return folder{}, ""
+		return Folder{}, ""
 	}
 	// A number that does not parse does not format back to the same path.
 	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
-	in := folder{path[:rootEnd], TableID(table)}
-	prefix := in.appendPrefix(make([]byte, 0, 128), Origin{Incarnation: token.Incarnation, Counter: token.Counter})
+	in := Folder{path[:rootEnd], wire.TableID(table)}
+	prefix := in.AppendPrefix(make([]byte, 0, 128), runstore.Origin{Incarnation: token.Incarnation, Counter: token.Counter})
 	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
-		return folder{}, ""
+		return Folder{}, ""
 	}
 	return in, path[:len(prefix)]
 }
@@ -120,4 +185,27 @@ func checkInRun(files []*tampv1.File, i int) error {
 		return fmt.Errorf("%q overlaps or precedes %q: a run's files are key-disjoint and in key order", f.GetPath(), files[i-1].GetPath())
 	}
 	return nil
+}
+
+const (
+	// A result smaller than this has too few runs to be worth counting.
+	bulkResultBytes = 1 << 10
+	// The runs of a large ingest often open a cell each, which costs as much as this many ordinary commands.
+	bulkRunWork = 3
+)
+
+// Work estimates what it takes to apply a command, as a number of ordinary commands. A listing waits for
+// the entries before it, so those must be short however few bytes their runs have.
+func Work(cmd *wire.Command) int {
+	packed := cmd.GetResult()
+	if len(packed) < bulkResultBytes {
+		return 1
+	}
+	var result wire.Result
+	result.Unpack(packed)
+	runs := 0
+	for range runstore.Each(result.Runs) {
+		runs++
+	}
+	return max(bulkRunWork*runs, 1)
 }

@@ -1,0 +1,120 @@
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// RootName is that of the credential which each node knows from its own files.
+const RootName = "root"
+
+const digestBytes = 32
+
+// CheckSettings reports why settings are not valid. Zero fields are.
+func CheckSettings(s *tampv1.Settings) error {
+	if lease := s.GetLeaseMs(); lease != 0 && lease < minLeaseMs {
+		return fmt.Errorf("the lease is %d ms, and the least is %d", lease, minLeaseMs)
+	}
+	if root := s.GetRoot(); root != "" {
+		for part := range strings.SplitSeq(root, "/") {
+			if !validName(part) || strings.HasPrefix(part, ".") {
+				return fmt.Errorf("the root %q must be names of letters, digits, '.', '_' and '-', joined by '/', none starting with '.'", root)
+			}
+		}
+	}
+	if err := checkBackupSettings(s); err != nil {
+		return err
+	}
+	store := s.GetStore()
+	if endpoint := store.GetEndpoint(); endpoint != "" {
+		u, err := url.Parse(endpoint)
+		if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.User != nil {
+			return errors.New("the store's endpoint must be an http or https URL without credentials, such as https://s3.example.com")
+		}
+	}
+	longest := max(s.GetLeaseMs(), s.GetDeleteDelayMs(), s.GetVerdictMemoryMs(), s.GetNoProgressMs(), s.GetMaxPinMs())
+	return cmp.Or(checkBlocked(s.GetBlocked()), atMost("a duration in ms", longest, maxDurationMs), checkText("the root", s.GetRoot(), maxRootBytes),
+		checkText("the endpoint", store.GetEndpoint(), maxPathBytes),
+		checkText("the encryption key", store.GetEncryptionKey(), maxPathBytes),
+		checkText("the region", store.GetRegion(), maxLabelBytes), checkText("the bucket", store.GetBucket(), maxLabelBytes))
+}
+
+func checkBlocked(blocked *tampv1.BuildList) error {
+	err := atMost("the number of blocked builds", uint64(len(blocked.GetBuilds())), maxBlockedBuilds)
+	for _, build := range blocked.GetBuilds() {
+		if build == "" {
+			return errors.New("a blocked build has no name")
+		}
+		err = cmp.Or(err, checkText("a blocked build", build, maxLabelBytes))
+	}
+	return err
+}
+
+func checkBackupSettings(s *tampv1.Settings) error {
+	if every := s.GetBackupEveryMs(); every != 0 && every < minBackupEveryMs {
+		return fmt.Errorf("the time between backups is %d ms, and the least is %d", every, minBackupEveryMs)
+	}
+	return cmp.Or(atMost("the time between backups in ms", s.GetBackupEveryMs(), maxDurationMs),
+		atMost("the number of backups kept", s.GetBackupsKept(), MaxBackupsKept))
+}
+
+func checkBackupStep(step *wire.BackupStep) error {
+	if _, known := wire.BackupStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.BackupStep_KIND_UNSPECIFIED {
+		return fmt.Errorf("backup step %d is unknown", step.GetKind())
+	}
+	if step.GetKind() == wire.BackupStep_KIND_BEGIN && (step.GetRequest() == 0 || step.GetWallMs() <= 0) {
+		return errors.New("a backup needs a request number, and a clock that is set")
+	}
+	return checkText("the reason", step.GetReason(), maxReasonBytes)
+}
+
+func checkStampStep(step *wire.StampStep) error {
+	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
+		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
+	}
+	if step.GetStamp() == nil && step.GetKind() != wire.StampStep_KIND_TROUBLE {
+		return errors.New("the step names no stamp")
+	}
+	return checkText("the trouble", step.GetTrouble(), maxReasonBytes)
+}
+
+func checkCluster(record *wire.ClusterRecord) error {
+	if record.GetLevel() > wire.Level {
+		return fmt.Errorf("the cluster is at level %d, and this node knows only level %d: upgrade it", record.GetLevel(), wire.Level)
+	}
+	return CheckSettings(record.GetSettings())
+}
+
+// A credentialSpec is a request for a credential, or a copy of one.
+type credentialSpec interface {
+	GetName() string
+	GetRole() tampv1.Role
+	GetDigest() []byte
+	GetTables() string
+}
+
+func checkCredential(req credentialSpec) error {
+	switch _, known := tampv1.Role_name[int32(req.GetRole())]; {
+	case !known || req.GetRole() == tampv1.Role_ROLE_UNSPECIFIED:
+		return errors.New("a credential needs a role: reader, writer, worker or admin")
+	case len(req.GetDigest()) != digestBytes:
+		return fmt.Errorf("the digest must be the %d bytes of the secret's SHA-256", digestBytes)
+	}
+	return cmp.Or(checkCredentialName(req.GetName()), checkText("the prefix of tables", req.GetTables(), maxLabelBytes))
+}
+
+func checkCredentialName(name string) error {
+	switch {
+	case name == RootName:
+		return errors.New("the root credential is set by each node's root.sha256; to replace it, see docs/security.md")
+	case !validName(name):
+		return fmt.Errorf("a credential's name must be 1 to %d letters, digits, '.', '_' or '-'", maxFileNameBytes)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// CheckTableName reports why a table cannot have this name.
+func CheckTableName(name string) error { return checkName("the table's name", name) }
+
+// CheckSpec reports why no table could have a spec.
+func CheckSpec(spec *tampv1.TableSpec) error {
+	if _, known := tampv1.MergeRule_name[int32(spec.GetMergeRule())]; !known {
+		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
+	}
+	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
+		checkText("the format's options", spec.GetFormatOptions(), maxOptionsBytes), checkPolicy(spec.GetPolicy()),
+		checkText("the restoring producer", spec.GetRestoring(), maxLabelBytes))
+}
+
+func checkPolicy(p *tampv1.Policy) error {
+	if p.GetFanIn() == 1 {
+		return errors.New("the fan-in is 1, and a merge needs at least 2 runs")
+	}
+	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the weight", p.GetWeight(), maxWeight),
+		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs), atMost("the purge period in ms", p.GetPurgeMs(), maxDurationMs))
+}
+
+func removesRows(req *tampv1.AlterTableRequest) bool {
+	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil
+}
+
+func checkAlter(req *tampv1.AlterTableRequest) error {
+	if removesRows(req) && req.GetId() == 0 {
+		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
+	}
+	if r := req.GetRetention(); r.GetSeconds() == 0 && r.GetCutoff() != 0 {
+		return errors.New("the retention has a cutoff and no length")
+	}
+	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
+		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
+		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
+		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
+		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
+		checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
+}
+
+func checkCells(cells *tampv1.Cells) error {
+	if cells == nil {
+		return nil
+	}
+	if minWindow, maxWindow := runstore.WindowsOf(cells); minWindow > maxWindow {
+		return fmt.Errorf("the min window, %d, is above the max window, %d", minWindow, maxWindow)
+	}
+	return checkText("a partition", cells.GetPartition(), maxLabelBytes)
+}
+
+func checkSubmission(req *tampv1.SubmitJobRequest) error {
+	inputs := req.GetInputs()
+	if len(inputs) == 0 {
+		return errors.New("the job has no inputs")
+	}
+	for i, run := range inputs {
+		switch {
+		case len(run.GetFiles()) == 0 || run.GetPosition() == 0:
+			return errors.New("an input lacks its position or its first file: give runs as a listing has them")
+		case CellOf(run) != CellOf(inputs[0]):
+			return errors.New("the inputs are of more than one cell, and no merge crosses cells")
+		case i > 0 && run.GetPosition() <= inputs[i-1].GetPosition():
+			return errors.New("the inputs' positions do not rise: give each run once, oldest first")
+		}
+	}
+	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of inputs", len(inputs), maxFanIn))
+}
