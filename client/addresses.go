@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,7 +23,11 @@ const (
 	firstProbeRetry = 250 * time.Millisecond
 	// Questions are at least this far apart, whatever a node answers.
 	addressRest = 50 * time.Millisecond
+	// Clients move to new members at random moments within this time, and not all at once.
+	spreadOver = 5 * time.Second
 )
+
+var errSpreading = errors.New("the client moves to a new member")
 
 // An addressBook holds the nodes that a client uses. They are those that it was given until the cluster's members change.
 // From then on it adds each member that answers for the client's cluster at its address, and leaves out those that have left.
@@ -150,7 +155,31 @@ func (c *Client) learn(list *tampv1.AddressList) (all bool) {
 	probing.Wait()
 	all = !slices.Contains(members, nil)
 	c.use(slices.DeleteFunc(members, func(n *node) bool { return n == nil }), list.FormerAddresses)
+	// Each client moves with the chance that evens out the members. If it stayed, new members would get only new clients.
+	nodes := c.nodes()
+	if n := nodes[rand.IntN(len(nodes))]; !c.config.InOrder && !slices.Contains(current, n.address) {
+		c.background.Go(func() { c.moveTo(n) })
+	}
 	return all
+}
+
+func (c *Client) moveTo(n *node) {
+	if !sleep(c.ctx, rand.N(spreadOver)) {
+		return
+	}
+	c.preferred.Store(n)
+	if st, _ := c.session.state(); st != nil {
+		c.session.destination.Store(n)
+		st.end(errSpreading)
+	}
+}
+
+// nextNode returns the node that a session tries after another.
+func (s *session) nextNode(last *node) *node {
+	if n := s.destination.Swap(nil); n != nil {
+		return n
+	}
+	return s.client.after(last)
 }
 
 // use replaces the nodes in use by the members and the given nodes, apart from those at former addresses. Those that

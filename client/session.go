@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -44,6 +45,8 @@ type session struct {
 	client   *Client
 	wake     chan struct{} // Tells the sender that there is work.
 	shortcut *shortcut     // Nil in the client's main session.
+	// destination, if set, is the node to try next.
+	destination atomic.Pointer[node]
 
 	mu      sync.Mutex
 	started bool

@@ -72,7 +72,7 @@ type route struct {
 func (s *session) run() {
 	c := s.client
 	r := route{silenceLimit: silenceLimit}
-	for n := c.nodes()[0]; ; n = c.after(n) {
+	for n := c.nodes()[0]; ; n = s.nextNode(n) {
 		if s.shortcut != nil && s.awaitUse() {
 			n = s.shortcut.home
 		}
@@ -80,7 +80,7 @@ func (s *session) run() {
 		if c.ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, errUnwanted) {
+		if errors.Is(err, errUnwanted) || errors.Is(err, errSpreading) {
 			continue
 		}
 		if r.failures < len(c.nodes()) && s.shortcut == nil {

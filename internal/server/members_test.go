@@ -190,6 +190,24 @@ func TestALoneReplicaMovesAndItsNewHolderRestarts(t *testing.T) {
 	stopAndCheck()
 }
 
+func TestRunningClientsSpreadOverNewMembers(t *testing.T) {
+	t.Parallel()
+	first, second := servertest.Start(t, 1, 1, 1, nil)[0], servertest.StartNode(t)
+	clients := make([]*client.Client, 40) // Each moves with a chance of one half.
+	for i := range clients {
+		clients[i] = connectTo(t, client.Config{}, first)
+		_, err := clients[i].CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
+		check(t, err)
+		_, err = clients[i].BeginIngest(t.Context(), "t")
+		check(t, err)
+	}
+	_, err := clients[0].AddNodes(t.Context(), second.Address)
+	check(t, err)
+	eventually(t, "a client to move", func() bool {
+		return slices.ContainsFunc(clients, func(c *client.Client) bool { return c.Door() == second.Address })
+	})
+}
+
 func TestAChangeOfMembersThatCannotBeMadeChangesNothing(t *testing.T) {
 	t.Parallel()
 	first, stranger, empty := servertest.Start(t, 1, 1, 1, nil)[0], servertest.Start(t, 1, 1, 1, nil)[0], servertest.StartNode(t)
