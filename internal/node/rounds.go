@@ -76,7 +76,7 @@ func (f *flusher) advance(now time.Duration) bool {
 		waiting, inFlight = waiting+int(h.waiting.Load()), inFlight+int(h.inFlight.Load())
 	}
 	// A busy door's batch starts the entries. Other doors' commands wait to join them, unless it is late.
-	lateAt := time.Duration(m.door.busyCutAt.Load()) + timing.EntryBeat
+	lateAt := time.Duration(m.door.busyCutAt.Load()) + timing.BusyBeat + timing.EntryBeat
 	if waiting > 0 && now < lateAt {
 		f.alarm.set(f.mailbox, now, lateAt)
 		return false

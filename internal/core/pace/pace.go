@@ -2,7 +2,8 @@
 //
 // A packet, a log entry and a sync each cost far more than a command, so it pays to let commands gather. A batch
 // leaves at the next beat. Beats are multiples of a period on the caller's clock, so nodes whose clocks agree send
-// together. The beat is short once many commands wait, since they are a good batch already.
+// together. The beat is short once many commands wait, since they are a good batch already, and a little longer while
+// they are few beside those in flight.
 //
 // But waiting gathers nothing from callers that are themselves waiting for an answer, and only slows them. So a batch
 // leaves at once while only a few commands are ever outstanding. And if recent long waits gathered nothing in their
@@ -19,6 +20,9 @@ import (
 
 const (
 	shortBeat = time.Millisecond
+
+	// With more batches than this in flight, smaller ones would save each command little of its time, and cost as much each.
+	batchesInFlight = 4
 
 	manyCommands = 64
 	fewCallers   = 8
@@ -80,6 +84,9 @@ func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration
 	if waiting >= manyCommands || beat == 0 && peak >= manyCommands {
 		beat = shortBeat
 	}
+	if beat == shortBeat && waiting*batchesInFlight < inFlight {
+		beat = timing.BusyBeat
+	}
 	if beat == 0 || waiting == 0 || peak <= fewCallers {
 		p.waiting = 0
 		return waiting > 0, 0
@@ -93,7 +100,7 @@ func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration
 		return false, wakeAt
 	}
 	if long {
-		p.judge(now, beat != shortBeat && waiting > p.early)
+		p.judge(now, beat == timing.DoorBeat && waiting > p.early)
 	}
 	p.waiting = 0
 	return true, 0

@@ -31,6 +31,8 @@ const (
 const (
 	// DoorBeat is the longest that a door holds a command back, so that others can join it.
 	DoorBeat = 10 * time.Millisecond
+	// BusyBeat is the longest that it does so under a heavy load.
+	BusyBeat = 4 * time.Millisecond
 	// EntryBeat is the longest that a leader does. It covers the spread of the doors' timers, and a short network.
 	EntryBeat = 2 * time.Millisecond
 	// DoorPing is the longest that a door says nothing to a leader.
