@@ -4,6 +4,9 @@
 // goroutines, and no machine has two turns at once, so they need no locks. What they send and write in one
 // round leaves together: one frame to each peer, and one sync of the node's log. Whatever is slow, such as
 // that sync, a snapshot or marshalling, happens elsewhere and comes back as an event.
+//
+// Two invariants carry the core's safety over to real machines. A replica hears that a write is done only after
+// its sync and the sync marker. And any fault of the disk stops every machine, so nothing more is acknowledged.
 package node
 
 import (

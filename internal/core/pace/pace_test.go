@@ -55,6 +55,17 @@ func TestASteadyStreamLeavesOnTheBeat(t *testing.T) {
 	}
 }
 
+func TestABatchWaitsLongerWhileItIsSmallBesideThoseInFlight(t *testing.T) {
+	var p Pacer
+	const inFlight = 100 * manyCommands
+	if due, wakeAt := p.Forward(0, manyCommands, inFlight); due || wakeAt != timing.BusyBeat {
+		t.Errorf("a small batch is due: %v, or waits until %v", due, wakeAt)
+	}
+	if due, _ := p.Forward(shortBeat, inFlight/batchesInFlight, inFlight); !due {
+		t.Error("a batch that has grown still waits")
+	}
+}
+
 func TestCallersThatWaitForAnswersAreNotSlowed(t *testing.T) {
 	for _, c := range []struct {
 		callers   int

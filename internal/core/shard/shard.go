@@ -3,6 +3,16 @@
 // Commands come from doors. On the leader they pass through the batcher and the log to the catalog,
 // and their outcomes go back to the doors. One goroutine calls every method: it delivers what has
 // arrived, then calls Advance.
+//
+// A Shard owns a replica of the log, the catalog that the log builds and, while it leads, the queue of commands
+// and the planning of jobs. Three invariants make it safe:
+//
+//   - The catalog changes only by applying committed entries, which carry their own time. Whatever the leader decides
+//     (a grant, an expiry) is logged first, and judged again when it is applied. So all replicas hold the same state.
+//   - A command that changes anything is answered only once its entry is applied. An answer without an entry is a
+//     refusal that changed nothing, or repeats a verdict that is already in the catalog.
+//   - Everything else that a leader holds may be lost at any moment. Doors send again what has no outcome, and the
+//     catalog gives a repeated result or claim its first answer.
 package shard
 
 import (

@@ -43,7 +43,8 @@ type pacedWriter struct {
 func (p *pacedWriter) Write(b []byte) (int, error) {
 	p.scratch = append(p.scratch[:0], b...)
 	n, err := p.file.Write(p.scratch)
-	if p.unsynced += n; err == nil && p.unsynced >= syncEveryBytes {
+	p.unsynced += n
+	if err == nil && p.unsynced >= syncEveryBytes {
 		p.unsynced, err = 0, p.file.SyncData()
 	}
 	return n, err

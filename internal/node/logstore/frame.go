@@ -154,7 +154,8 @@ func (f *frameReader) nextBlock() ([]byte, error) {
 	if err := readFull(f.r, payload); err != nil {
 		return nil, err
 	}
-	if f.sum = blockSum(f.sum, head[:4], payload); f.sum != binary.BigEndian.Uint32(head[4:]) {
+	f.sum = blockSum(f.sum, head[:4], payload)
+	if f.sum != binary.BigEndian.Uint32(head[4:]) {
 		return nil, corrupt("a block fails its checksum")
 	}
 	if length == 0 {

@@ -28,6 +28,8 @@ const (
 	// Starting a segment costs a few syncs, so they are large unless the disk is small.
 	maxSegmentBytes = 16 << 20
 	segmentsPerDisk = 64
+	// A boot reads this many segments at once.
+	segmentReaders = 8
 	// The index remembers this many of the processes that wrote to the log.
 	rememberedWriters = 256
 	// A larger buffer, as after a replica's recovery, is not kept for the next write.
@@ -144,19 +146,36 @@ func (l *Log) readIndex() error {
 	return err
 }
 
+// readSegments decodes several segments at once, since a large catalog has gigabytes of them, and applies them in order.
 func (l *Log) readSegments() error {
-	var data []byte
-	for _, s := range l.index.Segments {
-		var err error
-		if data, err = readSegment(l.fs, l.segmentPath(s.File), data); err == nil {
-			s.Bytes, err = scanSegment(data, s, func(record *wire.LogRecord) error { return l.apply(record, s) })
+	decoded := make([]decodedSegment, segmentReaders)
+	for segments := range slices.Chunk(l.index.Segments, segmentReaders) {
+		var readers sync.WaitGroup
+		for i, s := range segments {
+			readers.Go(func() { decoded[i].read(l.fs, l.segmentPath(s.File), s) })
 		}
-		if err != nil {
-			return fmt.Errorf("read %s: %w", l.segmentPath(s.File), err)
+		readers.Wait()
+		for i, s := range segments {
+			if err := l.applySegment(&decoded[i], s); err != nil {
+				return fmt.Errorf("read %s: %w", l.segmentPath(s.File), err)
+			}
 		}
 	}
 	if writers := l.index.Writers; len(writers) > 0 {
 		writers[len(writers)-1].LastRecord = l.writer.LastRecord
+	}
+	return nil
+}
+
+func (l *Log) applySegment(decoded *decodedSegment, s *wire.Segment) error {
+	if decoded.err != nil {
+		return decoded.err
+	}
+	s.Bytes = decoded.bytes
+	for _, record := range decoded.records {
+		if err := l.apply(record, s); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -107,6 +107,26 @@ func hasRecordAfter(data []byte, salt uint64, offset int) bool {
 
 func segmentName(file uint64) string { return fmt.Sprintf("%06d%s", file, segmentSuffix) }
 
+// A decodedSegment is the result of reading one segment. It can be used again, which saves its buffer.
+type decodedSegment struct {
+	buffer  []byte
+	records []*wire.LogRecord
+	bytes   uint64
+	err     error
+}
+
+func (d *decodedSegment) read(fs vfs.FS, path string, s *wire.Segment) {
+	d.records = d.records[:0]
+	d.buffer, d.err = readSegment(fs, path, d.buffer)
+	if d.err != nil {
+		return
+	}
+	d.bytes, d.err = scanSegment(d.buffer, s, func(record *wire.LogRecord) error {
+		d.records = append(d.records, record)
+		return nil
+	})
+}
+
 // readSegment returns a file's bytes, in buffer if that is large enough.
 func readSegment(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
 	file, err := fs.Open(path, vfs.SequentialReadsOption)
