@@ -147,13 +147,17 @@ func (c *Client) Close() error {
 
 // keepTime does the client's regular work, from its first call until it is closed.
 func (c *Client) keepTime() {
-	for sleep(c.ctx, tick) {
+	for sleep(c.ctx, c.untilTick()) {
 		now := c.now()
 		c.renewer.renew(now)
 		c.router.update(now)
 	}
 	c.renewer.close()
 }
+
+// untilTick returns the time until the first tick that is at least half of one away. All of a client's timers tick
+// together, since waking the process costs an idle worker far more than what it then does.
+func (c *Client) untilTick() time.Duration { return tick + tick/2 - (c.now()+tick/2)%tick }
 
 // now is the time since the client was made. It is cheaper to read than the wall clock.
 func (c *Client) now() time.Duration { return time.Since(c.started) }

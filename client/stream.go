@@ -137,16 +137,18 @@ func (n *node) trouble(err error) error {
 
 // watch keeps the stream's time until it ends.
 func (st *stream) watch(ctx context.Context, r *route, next *node) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	c := st.session.client
+	timer := time.NewTimer(c.untilTick())
+	defer timer.Stop()
 	var age, silent, calm, doubted, unserved time.Duration
 	r.suspicion.reset()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
+		timer.Reset(c.untilTick())
 		yieldTick()
 		age, silent, calm = age+tick, silent+tick, calm+tick
 		if st.heard.Swap(false) {
@@ -161,7 +163,7 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		if doubted, unserved = doubted+tick, unserved+tick; st.served.Swap(false) {
 			unserved = 0
 		}
-		if !st.elsewhere.Load() || len(st.session.client.nodes()) == 1 {
+		if !st.elsewhere.Load() || len(c.nodes()) == 1 {
 			doubted, unserved = 0, 0
 		} else if unserved >= maxLinger || doubted >= maxStay {
 			st.end(errElsewhere)
