@@ -15,7 +15,7 @@ const (
 	// Tables take turns of this much, so that a huge one keeps no other waiting.
 	scanTurnWork = 1024
 	// Noting a cell that is not at rest, or a run in it, counts as this much more.
-	cellWork, runWork = 8, 2
+	cellWork, runWork = 24, 2
 	// A cell with more runs than this is not taken to be at rest.
 	maxRunsAtRest = 64
 )
@@ -103,7 +103,7 @@ func (d *Dispatcher) scanStep() {
 		s := d.scans[0]
 		work, done := d.scanTurn(s)
 		d.scans[0] = nil
-		d.scans, left = d.scans[1:], left-work-cellWork
+		d.scans, left = d.scans[1:], left-max(work, cellWork)
 		if !done {
 			d.scans = append(d.scans, s)
 		}
