@@ -93,10 +93,17 @@ func (b *blocks) begin(ctx context.Context, name string) (*Ingest, error) {
 	}
 }
 
-// atHand reports whether an ingest into a table can probably begin without waiting.
-func (b *blocks) atHand(name string) bool {
+// beginAtOnce begins an ingest if that needs no waiting, and otherwise returns nil.
+func (b *blocks) beginAtOnce(ctx context.Context, name string, now time.Duration) *Ingest {
 	t := b.table(name)
-	return t.known.Load() && t.credit != nil && t.credit.current.Load() && t.news >= t.credit.changedAt.Load() && t.credit.hasTokens()
+	if !t.known.Load() || t.credit == nil || !t.credit.current.Load() || t.news < t.credit.changedAt.Load() {
+		return nil
+	}
+	counter := t.credit.takeAtOnce(t.origin, now)
+	if counter == 0 {
+		return nil
+	}
+	return b.beginWith(ctx, t, counter, now)
 }
 
 func (b *blocks) table(name string) *knownTable {

@@ -112,23 +112,35 @@ func (c *credit) originOf(lease *tampv1.Lease) *origin {
 	return c.origin
 }
 
-func (c *credit) hasTokens() bool {
+// takeAtOnce returns a token's counter, or 0 if there is none at hand.
+func (c *credit) takeAtOnce(from *origin, now time.Duration) (counter uint64) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.left > 0
+	if from == c.origin {
+		counter = c.nextToken(now)
+	}
+	c.unlockAndRefill(now)
+	return counter
 }
 
-// next returns a turn if one is to be had now.
-func (c *credit) next(now time.Duration) (turn, bool) {
+// nextToken returns 0 if the blocks are spent.
+func (c *credit) nextToken(now time.Duration) (counter uint64) {
 	for len(c.blocks) > 0 {
 		b := &c.blocks[0]
 		if b.next < b.end && now < b.until {
 			b.next++
 			c.left--
-			return turn{counter: b.next - 1}, true
+			return b.next - 1
 		}
 		c.left -= b.end - b.next
 		c.blocks = c.blocks[1:]
+	}
+	return 0
+}
+
+// next returns a turn if one is to be had now.
+func (c *credit) next(now time.Duration) (turn, bool) {
+	if counter := c.nextToken(now); counter != 0 {
+		return turn{counter: counter}, true
 	}
 	if c.calls < c.window || c.closed {
 		c.calls++

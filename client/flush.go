@@ -14,18 +14,21 @@ import (
 // An ingest is nil if it could not be begun, and the error joins the reasons. Use or close the others all the same.
 func (c *Client) BeginIngests(ctx context.Context, tables ...string) ([]*Ingest, error) {
 	ingests, failures := make([]*Ingest, len(tables)), make([]error, len(tables))
-	begin := func(i int) {
-		if ingests[i], failures[i] = c.BeginIngest(ctx, tables[i]); failures[i] != nil {
-			failures[i] = fmt.Errorf("table %q: %w", tables[i], failures[i])
-		}
-	}
 	var waiting sync.WaitGroup
+	now, live := c.now(), ctx.Err() == nil
 	for i, table := range tables {
-		if c.blocks.atHand(table) {
-			begin(i)
-		} else {
-			waiting.Go(func() { begin(i) })
+		if live {
+			ingests[i] = c.blocks.beginAtOnce(ctx, table, now)
 		}
+		if ingests[i] != nil {
+			continue
+		}
+		waiting.Go(func() {
+			ingests[i], failures[i] = c.BeginIngest(ctx, table)
+			if failures[i] != nil {
+				failures[i] = fmt.Errorf("table %q: %w", table, failures[i])
+			}
+		})
 	}
 	waiting.Wait()
 	return ingests, errors.Join(failures...)

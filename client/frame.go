@@ -1,6 +1,7 @@
 package client
 
 import (
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -11,6 +12,8 @@ const (
 	// would otherwise wait behind the results of the very leases that they are to keep.
 	maxOwedCalls = 8 << 10
 	maxOwedBytes = 8 << 20
+	// Calls were made on other cores, so this many are fetched at once for a frame.
+	prefetchedCalls = 256
 )
 
 // take numbers the calls for the next frame of st, and appends them to frame.
@@ -21,12 +24,16 @@ func (s *session) take(st *stream, frame []sending) []sending {
 		return frame
 	}
 	news, emptied := s.client.blocks.news.Load(), s.queue[:0]
+	for _, c := range s.queue[:min(len(s.queue), prefetchedCalls)] {
+		prefetch.Object(c)
+	}
 	for bytes := 0; len(frame) < maxOwedCalls && bytes < frameBytes && s.hasNext(); {
 		c := s.pop()
 		if c.over {
 			continue
 		}
 		bytes += len(c.encoded)
+		prefetch.Slice(c.encoded[:min(len(c.encoded), flushPartBytes)])
 		s.lastID++
 		c.id = s.lastID
 		if c.resends == 0 {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -162,9 +163,10 @@ func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival
 	if s.stream != st {
 		return arrivals // Its polls have been declined, and its other calls will be asked again.
 	}
-	// The calls were last touched by other cores. In a loop of their own, the processor fetches many at once.
+	// The calls were last touched by other cores. In a loop of their own, they are fetched side by side.
 	for _, answer := range answers {
 		sent := s.sent[answer.GetId()]
+		prefetch.Object(sent.call)
 		s.forget(sent)
 		arrivals = append(arrivals, arrival{sending: sent, answer: answer})
 	}

@@ -38,7 +38,8 @@ func EntryLevel(data []byte) int {
 func EncodeEntry(entry *Entry) []byte {
 	const framingBytes = 16
 	size := framingBytes
-	for _, cmd := range entry.GetCommands() {
+	for i, cmd := range entry.GetCommands() {
+		Prefetch(entry.GetCommands(), i)
 		size += framingBytes + cmd.Size()
 	}
 	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))

@@ -3,6 +3,7 @@ package door
 import (
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -118,6 +119,10 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	d.now = now
 	l := d.links[r.GetShard()]
 	mine := r.GetDoor() == d.boot
+	// Outcomes and their ops are out of this core's cache, and are fetched side by side.
+	for _, outcome := range r.GetOutcomes() {
+		prefetch.Object(l.find(outcome.GetId()))
+	}
 	// Outcomes are true whoever leads now.
 	for _, outcome := range r.GetOutcomes() {
 		if o := l.find(outcome.GetId()); mine && o != nil {

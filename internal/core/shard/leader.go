@@ -33,7 +33,6 @@ type leader struct {
 	entryTicks    int // Spent waiting for a commit, since the last entry was applied.
 
 	doors    []*doorLink
-	pending  map[requestID]struct{} // Requests that have no outcome yet, so that a resend is not queued again.
 	queue    batcher.Batcher[request]
 	renewals []request
 	claims   []request
@@ -68,7 +67,6 @@ type proposal struct {
 func newLeader(s *Shard, term uint64) *leader {
 	l := &leader{
 		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, tickedAt: s.now,
-		pending: map[requestID]struct{}{},
 	}
 	l.linkDoors()
 	return l
@@ -81,11 +79,11 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 	}
 	l.dispatcher.HearUsualJobs(f.GetUsualJobs())
 	for i, cmd := range f.GetCommands() {
+		wire.Prefetch(f.GetCommands(), i)
 		r := request{requestID: requestID{f.GetDoor(), f.GetIds()[i]}, link: link, command: cmd}
-		if _, resent := l.pending[r.requestID]; resent {
+		if resent := !link.pending.Add(r.id); resent {
 			continue
 		}
-		l.pending[r.requestID] = struct{}{}
 		if cmd.GetLevel() > l.catalog.Level() {
 			l.confirmLevel(r)
 		} else {

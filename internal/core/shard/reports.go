@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/idset"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -26,6 +27,7 @@ type doorLink struct {
 	heardAt      time.Duration
 	shortage     *wire.Shortage
 
+	pending    idset.Set // The door's requests that have no outcome yet, so that a resend is not queued again.
 	outcomes   []*wire.Outcome
 	offered    []*wire.Offer
 	epoch      uint64
@@ -55,7 +57,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		link.reports++
 	}
 	if f.GetDoor() != link.door {
-		link.door, link.outcomes = f.GetDoor(), nil
+		link.door, link.outcomes, link.pending = f.GetDoor(), nil, idset.Set{}
 		link.reportedAt = l.now - timing.Report // The door is not ready until it hears its echo.
 	} else if f.GetNumber() <= link.number {
 		return nil
@@ -69,8 +71,8 @@ func (l *leader) answer(r request, outcome *wire.Outcome) {
 	if r.link == nil {
 		return
 	}
-	delete(l.pending, r.requestID)
 	if r.door == r.link.door {
+		r.link.pending.Remove(r.id)
 		outcome.Id = r.id
 		r.link.outcomes = append(r.link.outcomes, outcome)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/idset"
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -291,6 +292,9 @@ func (se *session) write() error {
 		clear(batch.outcomes)
 		se.mu.Lock()
 		batch, se.queued = se.queued, queue{outcomes: batch.outcomes[:0], elsewhere: se.queued.elsewhere}
+		for _, o := range batch.outcomes {
+			prefetch.Object(o)
+		}
 		for _, o := range batch.outcomes {
 			se.finish(o.Id)
 		}
