@@ -45,7 +45,8 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 		if err == nil && listing.GetTable().GetId() == pin.GetTableId() {
 			return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), ctx: pin.Context(), close: pin.handBack}, nil
 		}
-		if pin.handBack(); err != nil {
+		pin.handBack()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +100,8 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 			}
 			seen := min(visited.runs-skipped.runs, len(part.GetRuns()))
 			skipped.add(part.GetRuns()[:seen])
-			if part.Runs = part.GetRuns()[seen:]; part.GetTable() == nil && len(part.GetRuns()) == 0 {
+			part.Runs = part.GetRuns()[seen:]
+			if part.GetTable() == nil && len(part.GetRuns()) == 0 {
 				return nil
 			}
 			if skipped != visited {

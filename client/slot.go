@@ -22,9 +22,9 @@ type Slot struct {
 
 	mu   sync.Mutex
 	held *Lease // The attempt that has neither a result nor a release yet.
-	// owed counts the results, releases and declines that have no answer yet.
-	owed int
-	paid chan struct{} // Closed when owed falls to 0, if Close is waiting.
+	// unanswered counts the results, releases and declines that have no answer yet.
+	unanswered  int
+	allAnswered chan struct{} // Closed when unanswered falls to 0, if Close is waiting.
 }
 
 // NewSlot returns a slot that polls with this request.
@@ -56,9 +56,9 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 		err := cmp.Or(commit.doubt(answer), commitError(answer))
 		lease.drop(nil)
 		if err != nil && (answer.GetRefusal() != nil || IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID)) {
-			s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}, s.pay)
+			s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}, s.gotAnswer)
 		} else {
-			defer s.pay(nil)
+			defer s.gotAnswer(nil)
 		}
 		s.settled(lease, answer.GetVerdict().GetVersion(), err)
 	}
@@ -72,9 +72,9 @@ func (s *Slot) Release(request *tampv1.ReleaseRequest) {
 		return
 	}
 	if lease.drop(nil) {
-		s.release(lease.Lease, request, s.pay)
+		s.release(lease.Lease, request, s.gotAnswer)
 	} else {
-		s.pay(nil)
+		s.gotAnswer(nil)
 	}
 }
 
@@ -83,17 +83,17 @@ func (s *Slot) Release(request *tampv1.ReleaseRequest) {
 func (s *Slot) Close(ctx context.Context) error {
 	s.Release(&tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 	s.mu.Lock()
-	if s.owed == 0 {
+	if s.unanswered == 0 {
 		s.mu.Unlock()
 		return nil
 	}
-	if s.paid == nil {
-		s.paid = make(chan struct{})
+	if s.allAnswered == nil {
+		s.allAnswered = make(chan struct{})
 	}
-	paid := s.paid
+	allAnswered := s.allAnswered
 	s.mu.Unlock()
 	select {
-	case <-paid:
+	case <-allAnswered:
 		return nil
 	case <-ctx.Done():
 		return unknownError(ctx.Err(), nil)
@@ -113,8 +113,8 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 	select {
 	case answer = <-s.answers:
 	case <-ctx.Done():
-		s.owe()
-		if session.cancel(poll, s.pay) {
+		s.expectAnswer()
+		if session.cancel(poll, s.gotAnswer) {
 			return nil, ctx.Err()
 		}
 		answer = <-s.answers
@@ -123,8 +123,8 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		return nil, err
 	}
 	if err := ctx.Err(); err != nil {
-		s.owe()
-		s.release(answer.GetLease(), &tampv1.ReleaseRequest{}, s.pay)
+		s.expectAnswer()
+		s.release(answer.GetLease(), &tampv1.ReleaseRequest{}, s.gotAnswer)
 		return nil, err
 	}
 	lease := &Lease{Lease: answer.GetLease(), parent: ctx}
@@ -141,29 +141,30 @@ func (s *Slot) release(lease *tampv1.Lease, request *tampv1.ReleaseRequest, answ
 	s.client.session.ask(newPatientCall(releaseCall(request), answered))
 }
 
-// finish takes the slot's attempt, if it has one. The caller then owes an answer for it.
+// finish takes the slot's attempt, if it has one. The caller must see to it that gotAnswer follows.
 func (s *Slot) finish() *Lease {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lease := s.held
 	if lease != nil {
 		s.held = nil
-		s.owed++
+		s.unanswered++
 	}
 	return lease
 }
 
-func (s *Slot) owe() {
+func (s *Slot) expectAnswer() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.owed++
+	s.unanswered++
 }
 
-func (s *Slot) pay(*tampv1.Answer) {
+func (s *Slot) gotAnswer(*tampv1.Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.owed--; s.owed == 0 && s.paid != nil {
-		close(s.paid)
-		s.paid = nil
+	s.unanswered--
+	if s.unanswered == 0 && s.allAnswered != nil {
+		close(s.allAnswered)
+		s.allAnswered = nil
 	}
 }

@@ -10,13 +10,13 @@ const (
 // count returns the commands that wait to be sent, and those that the leaders have. It leaves out the
 // shards that are silent, since waiting for those would gather nothing. It also notes whether the door is crowded.
 func (d *Door) count() (unsent, sent int) {
-	crowd := d.Ballast
+	crowd := 0
 	for _, l := range d.links {
 		if !l.silent(d.now) {
 			unsent, sent = unsent+len(l.unsent), sent+max(0, l.open-len(l.unsent))
 			crowd += min(l.open, maxLinkCrowd)
 		}
 	}
-	d.crowded = crowd >= crowdCommands
+	d.crowded = crowd >= d.CrowdedAt
 	return unsent, sent
 }

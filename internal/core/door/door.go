@@ -1,8 +1,21 @@
-// Package door is the part of every node that clients talk to.
+// Package door is the part of every node that clients talk to. It stands between their sessions and the shards' leaders.
 //
-// It routes each call to its shard's leader and holds it until there is an outcome, resending
-// across losses and failovers. It parks polls, and claims a job for one when a shard offers work.
-// One goroutine calls every method: it delivers what has arrived, then calls Advance.
+// For each shard it has a link, which routes calls to the leader and keeps each until there is an outcome, resending
+// across losses and failovers (link.go). It parks polls, and claims a job for one when a shard offers work (polls.go,
+// turns.go). It also protects the leaders from more requests for leases than they can serve (requests.go, overload.go),
+// and tells its clients when another node would serve them better (reach.go).
+//
+// A door keeps nothing durable, and safety does not rest on it: the catalog judges every command, and a command that
+// arrives twice takes effect once. What a door does promise is this:
+//
+//   - Each call of an open session gets exactly one outcome. An outcome comes from a leader after the apply, or is a
+//     refusal of a call that was never sent.
+//   - A refusal of a command that was sent twice is marked doubtful if the other copy may have taken effect.
+//   - A job that is granted through a door reaches one poll, or is released. If the door dies first, the lease expires.
+//   - A result is never refused or held back for overload. Only requests for new leases are.
+//
+// The door reads no clock and starts no goroutine. One goroutine at a time calls its methods: it delivers what has
+// arrived, and then calls Advance.
 package door
 
 import (
@@ -28,8 +41,8 @@ type Env interface {
 type Door struct {
 	poolPauses poolPauses
 
-	// Ballast counts as commands at the leaders. It lets a simulation crowd a door without the load.
-	Ballast int
+	// CrowdedAt is how many commands at the leaders make the door crowded. New sets the usual number.
+	CrowdedAt int
 
 	member, boot uint64
 	env          Env
@@ -76,16 +89,16 @@ type Session struct {
 	linkUntil time.Duration
 	steeredAt time.Duration
 	worker    *worker // Of the latest poll.
-	// It leaves this many of the jobs on offer to others, until then.
-	spared     int
-	spareUntil time.Duration
+	// It leaves this many of the jobs on offer to other sessions, until then.
+	jobsToLeave    int
+	leaveJobsUntil time.Duration
 	// It makes no claims in these shards until then.
 	avoidUntil map[*link]time.Duration
 }
 
 // New returns a member's door. Its boot number must be random and not 0.
 func New(member, boot uint64, shards uint32, env Env) *Door {
-	d := &Door{member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
+	d := &Door{CrowdedAt: crowdCommands, member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
 	for shard := range shards {
 		d.links = append(d.links, &link{shard: shard, requests: newLeaseRequests()})
 	}
@@ -140,7 +153,7 @@ func (d *Door) Receive(now time.Duration, s *Session, calls []Call) {
 			d.hold(s, call)
 		default:
 			if release := call.Command.GetRelease(); release != nil {
-				s.spareRetry(now, release.GetCause())
+				s.leaveRetryToOthers(now, release.GetCause())
 			}
 			d.forward(s, call)
 		}
@@ -185,7 +198,8 @@ func (d *Door) Advance(now time.Duration) (wakeAt time.Duration) {
 	d.now = now
 	d.claim()
 	unsent, sent := d.count()
-	if _, wakeAt = d.pacer.Forward(now, unsent, sent); wakeAt == 0 {
+	_, wakeAt = d.pacer.Forward(now, unsent, sent)
+	if wakeAt == 0 {
 		for _, l := range d.links {
 			d.flush(l)
 		}

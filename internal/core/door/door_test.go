@@ -224,7 +224,7 @@ func TestARetryGoesToAnotherWorkerIfOneIsIdle(t *testing.T) {
 		r.report(0, 1, 1, &wire.Outcome{Id: r.expect(1)[0].id})
 		if alone {
 			r.expect(0)
-			r.wait(spareFor)
+			r.wait(leaveJobsFor)
 			r.report(0, 1, 1)
 		}
 		if got := r.expect(1)[0].command.GetClaim().GetSession(); got != want {

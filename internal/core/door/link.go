@@ -133,7 +133,8 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 		return
 	}
 	gap := r.GetNumber() != l.reports+1
-	if l.reports = r.GetNumber(); gap {
+	l.reports = r.GetNumber()
+	if gap {
 		l.gaps++
 	}
 	if r.GetTerm() > l.term || (gap && l.silent(now)) {
@@ -177,7 +178,8 @@ func mayRefuseItsCopy(cmd *wire.Command) bool {
 
 func (d *Door) conclude(o *op, outcome *wire.Outcome) {
 	if o.others != nil {
-		if *o.others--; *o.others > 0 {
+		*o.others--
+		if *o.others > 0 {
 			return
 		}
 	}
@@ -234,7 +236,8 @@ func (d *Door) flush(l *link) {
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
-			if o.queued = false; !o.answered {
+			o.queued = false
+			if !o.answered {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
 				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)

@@ -14,7 +14,7 @@ const (
 	defaultWait = 30 * time.Second
 	longestWait = 60 * time.Second
 	// Long enough for a failure to be logged, and for every door to hear of the retry.
-	spareFor = 200 * time.Millisecond
+	leaveJobsFor = 200 * time.Millisecond
 )
 
 // A waiter is a parked poll: a list entry, with no thread and no timer.
@@ -83,15 +83,15 @@ func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 	}
 }
 
-// spareRetry has a session that failed a job leave one on offer for a moment. It was heard last, so it would
+// leaveRetryToOthers has a session that failed a job leave one on offer for a moment. It was heard last, so it would
 // otherwise get the retry too, though the fault may be its own, and it takes two workers to blame a file.
-func (s *Session) spareRetry(now time.Duration, cause tampv1.ReleaseCause) {
+func (s *Session) leaveRetryToOthers(now time.Duration, cause tampv1.ReleaseCause) {
 	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT ||
 		cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT {
-		if now >= s.spareUntil {
-			s.spared, s.spareUntil = 0, now+spareFor
+		if now >= s.leaveJobsUntil {
+			s.jobsToLeave, s.leaveJobsUntil = 0, now+leaveJobsFor
 		}
-		s.spared++
+		s.jobsToLeave++
 	}
 }
 
@@ -208,7 +208,8 @@ func (d *Door) expirePolls() {
 				d.finish(w, catalog.NoJob())
 			}
 		}
-		if s.polls = slices.DeleteFunc(s.polls, finished); len(s.polls) == 0 {
+		s.polls = slices.DeleteFunc(s.polls, finished)
+		if len(s.polls) == 0 {
 			d.stopPolling(s)
 		}
 		for _, group := range s.idle {

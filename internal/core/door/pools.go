@@ -36,8 +36,8 @@ func (d *Door) pausePool(l *link, claim *op) {
 
 // linkForPool has the shards take turns. Their virtual times would compare tables that the pool may not serve.
 func (d *Door) linkForPool(s *Session, group *slots) (*link, *wire.Offer) {
-	if d.now >= s.spareUntil {
-		s.spared = 0
+	if d.now >= s.leaveJobsUntil {
+		s.jobsToLeave = 0
 	}
 	for range d.links {
 		d.nextLink = (d.nextLink + 1) % len(d.links)

@@ -54,7 +54,8 @@ func (d *Door) serveAround(l *link) {
 		}
 		if o.session == nil {
 			// The oldest are those that the shard may have granted. A lease that one would have ended expires.
-			if kept++; kept > maxKeptCommands {
+			kept++
+			if kept > maxKeptCommands {
 				l.remove(o)
 			}
 		} else if d.now-o.askedAt >= stuckAfter {

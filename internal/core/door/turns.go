@@ -18,8 +18,8 @@ const (
 
 // linkWithWork picks the shard and the offer for a claim.
 func (d *Door) linkWithWork(s *Session, group *slots) (*link, *wire.Offer) {
-	if d.now >= s.spareUntil {
-		s.spared = 0
+	if d.now >= s.leaveJobsUntil {
+		s.jobsToLeave = 0
 	}
 	if d.leadersAreScarce() {
 		return d.steer(s, group)
@@ -132,7 +132,7 @@ func (s *Session) avoid(l *link, now time.Duration, ms uint64) {
 // offerFor returns an offer that has a job left for one of the formats, or nil.
 func (l *link) offerFor(now time.Duration, s *Session, group *slots) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return l.unclaimed(o) > s.spared && slices.Contains(group.formats, o.GetFormat()) && (group.honoursCuts || !o.GetNeedsCuts())
+		return l.unclaimed(o) > s.jobsToLeave && slices.Contains(group.formats, o.GetFormat()) && (group.honoursCuts || !o.GetNeedsCuts())
 	})
 	if i < 0 || l.silent(now) || now < s.avoidUntil[l] {
 		return nil

@@ -28,7 +28,8 @@ type worker struct {
 func (d *Door) workerOf(s *Session, poll *tampv1.PollRequest) *worker {
 	w := s.worker
 	if w == nil || w.poll.GetWorker() != poll.GetWorker() || d.now-w.heardAt > forgetWorkerAfter {
-		if w = d.workers[poll.GetWorker()]; w == nil {
+		w = d.workers[poll.GetWorker()]
+		if w == nil {
 			w = &worker{}
 			if len(d.workers) < maxWorkers {
 				d.workers[poll.GetWorker()] = w

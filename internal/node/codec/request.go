@@ -31,7 +31,8 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 			s.err = head.UnmarshalVT(s.field())
 			continue
 		}
-		if s.err = r.decodeCall(s.bytes()); s.err == nil {
+		s.err = r.decodeCall(s.bytes())
+		if s.err == nil {
 			s.err = visit(&r.call, len(s.bytes()))
 		}
 	}

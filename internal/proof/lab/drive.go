@@ -108,7 +108,8 @@ func (b *bench) awaitStart(ctx context.Context) error {
 		return nil
 	}
 	wait := time.Until(time.Unix(b.startAt, 0))
-	if b.startAt = 0; wait < 0 {
+	b.startAt = 0
+	if wait < 0 {
 		return fmt.Errorf("the lab was ready %v after --start-at; give a later time", -wait.Round(time.Millisecond))
 	}
 	sleep(ctx, wait)

@@ -41,7 +41,8 @@ func (h *histogram) quantile(q float64) time.Duration {
 	most := time.Duration(h.most.Load())
 	rank, seen := uint64(math.Ceil(q*float64(h.count()))), uint64(0)
 	for i := range h.counts {
-		if seen += h.counts[i].Load(); seen >= rank {
+		seen += h.counts[i].Load()
+		if seen >= rank {
 			shift := max(i>>stepBits-1, 0)
 			top := (i-shift<<stepBits+1)<<shift - 1
 			return min(time.Duration(top)*time.Microsecond, most)

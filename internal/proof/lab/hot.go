@@ -185,7 +185,8 @@ func (v *volley) fire(ctx context.Context) (answered time.Time, err error) {
 	var count atomic.Int64
 	for i, s := range v.shots {
 		s.client.Send(func(_ *tampv1.Call, answer *tampv1.Answer) {
-			if answers[i] = answer; count.Add(1) == int64(len(answers)) {
+			answers[i] = answer
+			if count.Add(1) == int64(len(answers)) {
 				done <- time.Now()
 			}
 		}, &tampv1.Call{Request: &tampv1.Call_Commit{Commit: s.result}})

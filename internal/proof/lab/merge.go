@@ -153,7 +153,8 @@ func (m *mergeRun) upload(ctx context.Context, round int) (runs []*tampv1.Run, e
 	m.format, m.spec = sstable.Format, &tampv1.TableSpec{Name: fmt.Sprintf("%s-merged%d", m.name, round)}
 	var names []string
 	if m.merge.inputs != "" {
-		if names, _ = filepath.Glob(filepath.Join(m.merge.inputs, "*.parquet")); len(names) < 2 {
+		names, _ = filepath.Glob(filepath.Join(m.merge.inputs, "*.parquet"))
+		if len(names) < 2 {
 			return nil, fmt.Errorf("%s must have two files or more named *.parquet", m.merge.inputs)
 		}
 		options, _ := json.Marshal(map[string]any{"sort_by": strings.Split(m.merge.sortBy, ",")})

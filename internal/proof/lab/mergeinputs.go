@@ -33,7 +33,8 @@ func (m *mergeRun) uploadSstable(ctx context.Context, i int) (*tampv1.File, erro
 		binary.BigEndian.PutUint64(row.Key[shape.keyBytes-8:], rows%100*50+hash%50)
 		for at := 0; at < len(row.Value); at += 8 {
 			// Half of a wide value is common words, so that it compresses as real ones do.
-			if hash = mix(hash); at%32 >= 16 {
+			hash = mix(hash)
+			if at%32 >= 16 {
 				hash = mix(hash % 16)
 			}
 			binary.LittleEndian.PutUint64(row.Value[at:], hash)
@@ -42,7 +43,8 @@ func (m *mergeRun) uploadSstable(ctx context.Context, i int) (*tampv1.File, erro
 		if err := w.Set(row.Key, row.Value); err != nil {
 			return nil, err
 		}
-		if digest += row.Hash(); rows == 0 {
+		digest += row.Hash()
+		if rows == 0 {
 			minKey = bytes.Clone(row.Key)
 		}
 	}

@@ -43,7 +43,8 @@ func meterStore(ctx context.Context, c *client.Client, store *tampv1.Store, dela
 	proxy.ModifyResponse = func(response *http.Response) error {
 		request := response.Request
 		if folder := m.folder.Load(); folder != nil && strings.Contains(request.URL.Path, *folder) {
-			if m.requests.Add(1); request.Method == http.MethodGet {
+			m.requests.Add(1)
+			if request.Method == http.MethodGet {
 				m.fetched.Add(uint64(max(response.ContentLength, 0)))
 			}
 		}

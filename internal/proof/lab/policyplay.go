@@ -125,7 +125,8 @@ func (t *playTable) write(ctx context.Context, runs ...playRun) (commit func() e
 		defer t.mu.Unlock()
 		for _, run := range runs {
 			for _, key := range run.keys {
-				if t.stamps[playKey{run.window, key}] = stamp; run.valueBytes == 0 {
+				t.stamps[playKey{run.window, key}] = stamp
+				if run.valueBytes == 0 {
 					delete(t.stamps, playKey{run.window, key})
 				}
 			}

@@ -20,7 +20,8 @@ const profileSeconds = 3
 // startProfiles profiles the lab and every coordinator, if asked to. Only the first timed part is profiled.
 func (b *bench) startProfiles(ctx context.Context) (stop func() error, err error) {
 	dir := b.profile
-	if b.profile = ""; dir == "" {
+	b.profile = ""
+	if dir == "" {
 		return func() error { return nil }, nil
 	}
 	if err := os.MkdirAll(dir, 0o750); err != nil {

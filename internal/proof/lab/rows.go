@@ -45,7 +45,8 @@ func (b *bench) survivors(t *table, window int64) []format.Row {
 	newest := map[string]format.Row{}
 	for run := range b.fanIn {
 		for _, row := range b.rowsOf(t, window, run) {
-			if newest[string(row.Key)] = row; row.Deleted {
+			newest[string(row.Key)] = row
+			if row.Deleted {
 				delete(newest, string(row.Key))
 			}
 		}

@@ -130,7 +130,8 @@ func runScale(ctx context.Context, b *bench) error {
 	if loaded, err = b.cluster.collectedStatuses(ctx); err != nil {
 		return err
 	}
-	if r.LiveHeapMiB = most(loaded, liveHeap) >> 20; b.cluster.local == nil {
+	r.LiveHeapMiB = most(loaded, liveHeap) >> 20
+	if b.cluster.local == nil {
 		return nil
 	}
 	if b.cluster.genesis.GetReplicas() > 1 {

@@ -67,7 +67,7 @@ var commit = scenario{
 var cycle = scenario{
 	name:     "cycle",
 	about:    "Ingest, plan, grant, commit and list, metadata only.",
-	defaults: func(*config) {},
+	defaults: func(c *config) { c.clients = 1 }, // As in any one program, and in the peers' driver.
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.cells, "cells", 0, "cells of each table, whose merged runs are then merged again (default: a new cell for each job)")
 		f.IntVar(&c.flush, "flush", c.flush, "files that a writer commits in one call, each for another job")

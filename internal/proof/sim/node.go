@@ -125,7 +125,7 @@ func (w *world) boot(n *node) {
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
 	n.server = s
 	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
-	s.door.Ballast = w.plan.ballast
+	s.door.CrowdedAt -= w.plan.ballast
 	s.doorLoop.advance = func() {
 		s.doorLoop.due = false
 		wakeAt := s.door.Advance(s.clock())

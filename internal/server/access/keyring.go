@@ -150,7 +150,8 @@ func (k *Keyring) refresh(ctx context.Context) (began time.Time, confirmed bool)
 	k.adopt(list)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.confirmedAt = began; k.confirmed.over() {
+	k.confirmedAt = began
+	if k.confirmed.over() {
 		k.confirmed = newLifetime()
 	}
 	return began, true
@@ -183,7 +184,8 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 		case h != nil && h.Caller == caller && !c.Revoked && !h.over():
 			delete(k.holders, sum)
 		default:
-			if h = (&holder{caller, newLifetime()}); c.Revoked {
+			h = (&holder{caller, newLifetime()})
+			if c.Revoked {
 				h.end(errRevoked)
 			}
 		}

@@ -22,7 +22,8 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	for droppedID := req.GetDroppedId(); ; {
 		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID)}
 		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: guarded}})
-		if droppedID = outcome.GetRefusal().GetDroppedId(); droppedID == 0 || req.DroppedId != nil {
+		droppedID = outcome.GetRefusal().GetDroppedId()
+		if droppedID == 0 || req.DroppedId != nil {
 			return outcome.GetTable(), err
 		}
 	}

@@ -122,7 +122,8 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 				if name == "" || name == t.Spec().GetName() {
 					images = append(images, t.Image())
 				}
-				if seen, after = seen+1, uint64(t.ID()); seen == tablesPerVisit {
+				seen, after = seen+1, uint64(t.ID())
+				if seen == tablesPerVisit {
 					break
 				}
 			}

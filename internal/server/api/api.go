@@ -1,6 +1,11 @@
 // Package api is the Tamp gRPC service of one node. It does the work that grows with a request's size
 // on the caller's goroutine (decoding, checking limits, expanding grants, walking images), so that the
 // node's step loops only decide.
+//
+// Changes go through the node's door: a stream has a session of its own (session.go), and a plain call borrows one
+// (exchange.go). Reads go to this node's replica once it has caught up with its leader, or are relayed to a node that
+// has one (relay.go). The service keeps no state that safety needs. It bounds what each caller can make the node hold,
+// and hands back any job whose grant it could not send.
 package api
 
 import (

@@ -55,10 +55,12 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 		if err := s.recordRevocation(ctx, outcome.Credential); err != nil {
 			return nil, err
 		}
-	} else if missed = s.tellCopies(ctx, byName); status.Code(err) == codes.Unavailable {
-		missed = slices.Insert(missed, 0, catalog.CredentialShard)
 	} else {
-		return nil, err
+		missed = s.tellCopies(ctx, byName)
+		if status.Code(err) != codes.Unavailable {
+			return nil, err
+		}
+		missed = slices.Insert(missed, 0, catalog.CredentialShard)
 	}
 	if len(missed) > 0 {
 		return nil, status.Errorf(codes.Unavailable, "the revocation holds in the shards that answered, but %s did not; "+
@@ -127,7 +129,8 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 	for waiting := genesis.Shards; waiting > 0; {
 		select {
 		case list := <-original:
-			if waiting--; list != nil {
+			waiting--
+			if list != nil {
 				return list
 			}
 		case <-askCopies:
@@ -135,7 +138,8 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 				go func() { copies <- s.credentialsOf(ctx, id, &tampv1.ListCredentialsRequest{}) }()
 			}
 		case list := <-copies:
-			if waiting--; list != nil {
+			waiting--
+			if list != nil {
 				joined, enough = join(joined, list), cmp.Or(enough, time.After(shardPatience))
 			}
 		case <-enough:
@@ -171,7 +175,8 @@ func (s *Service) credentialsOf(ctx context.Context, id uint32, req *tampv1.List
 	go func() { answers <- s.ownCredentials(ctx, id, req) }()
 	select {
 	case list := <-answers:
-		if waiting--; list != nil {
+		waiting--
+		if list != nil {
 			return list
 		}
 	case <-time.After(ownReplicaPatience):
@@ -199,7 +204,8 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 		if s.awaitsRevocations(c) {
 			return
 		}
-		if list = c.Credentials(); list == nil || list.Stamp == req.KnownStamp {
+		list = c.Credentials()
+		if list == nil || list.Stamp == req.KnownStamp {
 			list = &tampv1.CredentialList{Stamp: list.GetStamp()}
 		}
 	})

@@ -53,7 +53,8 @@ func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call)
 			outcomes[o.Id] = o
 		}
 		elsewhere = noLeader
-		if missing -= len(delivered); missing == 0 {
+		missing -= len(delivered)
+		if missing == 0 {
 			signal(done)
 		}
 	})

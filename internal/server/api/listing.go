@@ -107,7 +107,8 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	buffer := partBuffers.Get().(*[]byte)
 	w := listingWriter{stream: stream, table: filter.Table, shares: &s.longListings}
 	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
-	if w.part, w.err = codec.Append((*buffer)[:0], head); w.err == nil {
+	w.part, w.err = codec.Append((*buffer)[:0], head)
+	if w.err == nil {
 		update.Encode(filter, w.addSpan, w.addRuns)
 	}
 	if w.release != nil {

@@ -79,7 +79,8 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 			seen, size := 0, 0
 			more = false
 			for t := range c.TablesAfter(catalog.TableID(after)) {
-				if more = seen == tablesPerVisit || size >= partBytes; more {
+				more = seen == tablesPerVisit || size >= partBytes
+				if more {
 					break
 				}
 				seen, after = seen+1, uint64(t.ID())
@@ -143,7 +144,8 @@ type jobList struct {
 func (l *jobList) add(jobs iter.Seq[*tampv1.JobStatus], more bool) {
 	l.More = l.More || more
 	for job := range jobs {
-		if l.bytes += job.SizeVT(); len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
+		l.bytes += job.SizeVT()
+		if len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
 			l.More = true
 			return
 		}

@@ -57,7 +57,8 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 						best = slices.Insert(best[:min(len(best), searchResults-1)], at, m)
 					}
 				}
-				if seen, after = seen+1, uint64(t.ID()); seen == tablesPerVisit {
+				seen, after = seen+1, uint64(t.ID())
+				if seen == tablesPerVisit {
 					break
 				}
 			}

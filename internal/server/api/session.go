@@ -332,7 +332,8 @@ func (se *session) send(batch *queue) error {
 			se.service.handBack(se.owner, outcomes)
 			return err
 		}
-		if refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]; len(refused)+len(outcomes) == 0 {
+		refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]
+		if len(refused)+len(outcomes) == 0 {
 			return nil
 		}
 	}

@@ -109,7 +109,8 @@ func (s *Service) probeStore(ctx context.Context) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = errors.New("it does not answer")
 		}
-		if failures++; failures >= storeFailuresToWarn {
+		failures++
+		if failures >= storeFailuresToWarn {
 			s.watch.storeTrouble.Store(new(err.Error()))
 		}
 	}
