@@ -20,7 +20,7 @@ func (w *world) awaitColdStarts() {
 		// A leader that is new, or whose disk has stalled, may not yet have logged that its start was cold.
 		unsettled := func(g *group) bool {
 			leader := w.leaderOf(g)
-			return leader == nil || leader.status.Applied <= leader.electedAt
+			return leader == nil || w.now < leader.electedAt+500*ms
 		}
 		stalled := slices.ContainsFunc(w.nodes, func(n *node) bool { return w.now < n.stalledUntil+500*ms })
 		if stalled || slices.ContainsFunc(w.groups, unsettled) {

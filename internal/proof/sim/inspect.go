@@ -89,7 +89,7 @@ func (h *host) inspectElection() {
 		h.fail("%v leads in term %d, as node %d did", h, h.status.Term, other)
 	}
 	h.group.leaders[h.status.Term] = h.node.id
-	h.electedAt = h.status.Last
+	h.electedAt = h.now
 	h.reach("leader elected")
 	if slices.ContainsFunc(h.hostsOf(h.group), func(other *host) bool { return other != h && other.leads() }) {
 		h.reach("two replicas believe that they lead")

@@ -68,8 +68,8 @@ type host struct {
 	// recovered is true while the latest write says that Raft runs.
 	recovered bool
 	status    replica.Status
-	// electedAt is the index of the empty entry with which it last began to lead.
-	electedAt uint64
+	// electedAt is when it last began to lead.
+	electedAt time.Duration
 	// compared is the index through which its stored entries have been held against the others'.
 	compared uint64
 }
