@@ -25,7 +25,9 @@ type cell struct {
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
 	spaceUntried, quietUntried bool
-	bytesSinceSpace            uint64
+	// The picker has met a run that divides it.
+	divided         bool
+	bytesSinceSpace uint64
 
 	// It is ready while it has a place in its table's turns.
 	links                [listKinds]links
@@ -44,6 +46,8 @@ type hint struct {
 	blockStart catalog.Position
 	// The smallest block to look at.
 	size uint64
+	// The run is the newest of that block, and all of the block is to be looked at.
+	endsBlock bool
 	// What the block holds, if the hint is for a block that has just filled.
 	bytes uint64
 	since time.Duration
@@ -175,6 +179,10 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 		// The block's other runs are taken to be like its last, which spares reading them.
 		d.addHint(t, c, hint{position: at.Position, number: facts.First, blockStart: c.blockStart, size: fanIn, bytes: bytes * fanIn})
 		c.blockStart = 0
+		// A larger block usually has no work until that one has merged. But a run may divide it, and its older side need not wait.
+		if size := largestBlockEndingAt(c.nextNumber, fanIn); size > fanIn {
+			d.addHint(t, c, hint{position: at.Position, number: facts.First, size: size, endsBlock: true})
+		}
 		t.noteLatest(c)
 	}
 	if pressed(of) {

@@ -238,6 +238,26 @@ func TestALoadedCatalogKeepsTheWorkBesideAQuarantinedRun(t *testing.T) {
 	}
 }
 
+// The runs before a quarantined one once waited until every newer block had merged.
+func TestABlockThatFillsMergesAtOnceOnEachSideOfAQuarantinedRun(t *testing.T) {
+	for _, fanIn := range []int{4, 10, 30} {
+		r := newRig(t, &tampv1.Policy{FanIn: uint32(fanIn)}, "t")
+		r.ingest("t", 0, ones(2*fanIn)...)
+		r.drain()
+		r.ingest("t", 0, ones(fanIn)...)
+		for _, worker := range []string{"w1", "w2"} {
+			job := r.grant(r.plan(worker))
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+		}
+		r.ingest("t", 0, ones(fanIn*fanIn-3*fanIn-1)...)
+		r.drain()
+		r.ingest("t", 0, 1)
+		if newest, oldest := r.start(), r.start(); len(inputs(newest)) != fanIn || len(inputs(oldest)) != 2 {
+			t.Errorf("with a fan-in of %d, the jobs are %v and %v", fanIn, newest, oldest)
+		}
+	}
+}
+
 func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 	r := newRig(t, nil, "t")
 	r.ingest("t", 0, ones(10)...)

@@ -28,6 +28,9 @@ const (
 	// The age of a tombstone that nothing is known of.
 	longAgoMs = math.MinInt64 / 2
 
+	// A divided block is looked at for this many times the runs of a merge. Any sides beyond that wait for quiet.
+	dividedReach = 8
+
 	// A merge's run should stay within these, which leave room below what one import takes.
 	maxRunFiles       = 8000
 	maxRunPackedBytes = 1 << 20
@@ -57,6 +60,15 @@ func mayWasteSpace(t *catalog.Table) bool {
 func commonBlock(a, b, fanIn uint64) uint64 {
 	size := fanIn
 	for a/size != b/size {
+		size *= fanIn
+	}
+	return size
+}
+
+// largestBlockEndingAt returns the size of the largest block that is complete once a cell has had some ingests.
+func largestBlockEndingAt(ingests, fanIn uint64) uint64 {
+	size := uint64(1)
+	for ingests%(size*fanIn) == 0 {
 		size *= fanIn
 	}
 	return size
@@ -108,6 +120,9 @@ func (p *picker) see(run *catalog.Run) seenRun {
 		r.divides = r.divides || files > maxRunFiles/2 || packedBytes > maxRunPackedBytes/2
 	}
 	r.divides = r.divides || r.barred
+	if r.divides && p.cell != nil {
+		p.cell.divided = true
+	}
 	return r
 }
 
@@ -264,9 +279,12 @@ func (p *picker) tiers(h hint) (runs []seenRun, all bool) {
 		}
 	}
 	var view []seenRun
-	margin := 0
+	margin, reach := 0, widest(p.policy())
+	if _, _, quarantined := p.table.JobCounts(); h.endsBlock && (p.cell.divided || quarantined > 0) {
+		reach *= dividedReach
+	}
 	for size := h.size; (h.number/size+1)*size <= p.cell.nextNumber; size *= fanIn {
-		if want := int(min(size, uint64(widest(p.policy())))); want > margin {
+		if want := int(min(size, uint64(reach))); want > margin {
 			view, margin = p.look(h.position, want), want
 		}
 		from := h.number / size * size
