@@ -115,9 +115,7 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	case i >= 0:
 		return &wire.Outcome{Backup: withoutCounters(b.Holds[i])}
 	case RunningBackup(b) != nil:
-		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "another backup is running")
-		refusal.Refusal.RetryAfterMs = 500
-		return refusal
+		return wire.Throttle(500, "another backup is running")
 	case len(b.Holds) >= maxBackupHolds:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
 	}

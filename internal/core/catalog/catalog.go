@@ -84,7 +84,6 @@ type Catalog struct {
 	retaining      btree.Map[TableID, *Table] // Tables with a retention.
 	tidying        btree.Map[TableID, *Table] // Tables with marks.
 	tidyBudget     int                        // What is left of it in the entry being applied.
-	tidied         []byte                     // Scratch.
 	slabPool       runstore.Pool
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
@@ -97,14 +96,20 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
-	replaying      bool         // Nobody reads the outcomes of the entry being applied.
-	runs, newRuns  []Run        // Scratch.
-	files          []File       // Scratch.
-	buf            []byte       // Scratch.
-	leavingRuns    leavingRuns  // Scratch.
-	grants         []wire.Grant // Scratch.
-	spending       lease        // Scratch.
-	ranking        ranking
+	replaying      bool // Nobody reads the outcomes of the entry being applied.
+	scratch
+	ranking ranking
+}
+
+// scratch is the buffers that the apply reuses. Nothing in them outlasts a command.
+type scratch struct {
+	runs, newRuns []Run
+	files         []File
+	buf, tidied   []byte
+	leavingRuns   leavingRuns
+	grants        []wire.Grant
+	// The lease of the block's token that is being used.
+	spending lease
 }
 
 type gauges struct {

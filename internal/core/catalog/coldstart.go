@@ -12,8 +12,8 @@ import (
 // the original's objects. It never sweeps that range. And it deletes nothing for a minute, so that the original
 // has time to leave a stamp in the store, by which the copy finds itself out.
 //
-// A replica without a marker begins a new life. So the catalog records the replicas' lives whenever a leader
-// finds them changed, and a start is cold if none of them is the same as last time.
+// A replica without a marker begins a new generation, with a random name, which stored messages call a life. The catalog
+// records these whenever a leader finds them changed, and a start is cold if none of them is the same as last time.
 const (
 	coldStartPauseMs = 60_000
 	// The least skip is two months of the busiest shard's tokens.
@@ -22,7 +22,7 @@ const (
 	maxSkippedRanges = 256
 )
 
-// KnowsLives reports whether these lives, one for each replica, are the ones last recorded.
+// KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
 func (c *Catalog) KnowsLives(lives []uint64) bool {
 	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
 }
@@ -38,7 +38,7 @@ func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 	c.starts.Incarnation, c.starts.Lives = c.Incarnation(), slices.Clone(req.GetLives())
 	if cold {
 		c.starts.PausedUntilMs = c.timeMs + coldStartPauseMs
-		// Lives are random, so they serve as the source of chance.
+		// Their names are random, so they serve as the source of chance.
 		c.skipTokens(leastSkip + mix(req.GetLives()...)%skipChoices)
 	}
 	return &wire.Outcome{}
@@ -47,7 +47,7 @@ func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 func (c *Catalog) isColdStart(lives []uint64) bool {
 	switch {
 	case c.starts == nil:
-		// A shard that has issued tokens but recorded no lives has just been upgraded. A rehearsal on a copy looks the same.
+		// A shard that has issued tokens but recorded none has just been upgraded. A rehearsal on a copy looks the same.
 		return c.lastCounter > 0
 	case c.starts.GetIncarnation() != c.Incarnation():
 		// A restore or an override has made all its paths new, and has paused deleting.

@@ -31,13 +31,17 @@ type digests struct {
 
 // mix hashes a few numbers. It is far cheaper than hashing their bytes.
 func mix(words ...uint64) uint64 {
-	const odd = 0x9e3779b97f4a7c15
 	hash := uint64(len(words))
 	for _, word := range words {
-		high, low := bits.Mul64(hash^word^odd, odd)
-		hash = high ^ low
+		hash = mixWord(hash, word)
 	}
 	return hash
+}
+
+func mixWord(hash, word uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(hash^word^odd, odd)
+	return high ^ low
 }
 
 func flagBits(flags ...bool) (word uint64) {

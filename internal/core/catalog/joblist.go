@@ -55,7 +55,8 @@ func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
 	var oldest []*Job
 	bar := JobID(math.MaxUint64)
 	cut := func() {
-		if slices.SortFunc(oldest, byJobID); len(oldest) >= n {
+		slices.SortFunc(oldest, byJobID)
+		if len(oldest) >= n {
 			oldest, bar = oldest[:n], oldest[n-1].ID
 		}
 	}
@@ -63,7 +64,8 @@ func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
 		if j.ID > bar || build != "" && build != j.build {
 			continue
 		}
-		if oldest = append(oldest, j); len(oldest) == 2*n {
+		oldest = append(oldest, j)
+		if len(oldest) == 2*n {
 			cut()
 		} else if inOrder && len(oldest) == n {
 			break

@@ -19,6 +19,8 @@ import (
 const (
 	// An entry tidies about this many runs, which takes a millisecond or two.
 	tidyRunsPerEntry = 4096
+	// Of those, this many may be of earlier entries' drops. Every commit of the shard waits for a few such steps.
+	tidyOldRunsPerEntry = tidyRunsPerEntry / 2
 	// Finding the next stretch of marked runs costs as much as tidying this many.
 	tidySeekCost = 16
 	// Runs leave this many bytes at a time, which bounds the scratch space and each garbage record.
@@ -58,6 +60,7 @@ func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
 
 // tidy spends what is left of the entry's budget.
 func (c *Catalog) tidy() {
+	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
 	for c.tidyBudget > 0 && c.Tidying() {
 		_, t, _ := c.tidying.Min()
 		c.touch(t)

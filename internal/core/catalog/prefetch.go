@@ -41,11 +41,12 @@ func (b *batch) add(s wire.Step) {
 
 // prefetchOwn fetches what every entry needs.
 func (c *Catalog) prefetchOwn() {
-	prefetch.Fields(&c.shard, &c.spending)
+	prefetch.Fields(&c.shard, &c.scratch)
 	prefetch.Object(c.cluster.Settings)
 	prefetch.Object(c.totals)
 	prefetch.Object(c.spent)
 	prefetch.Slice(c.incarnations)
+	prefetch.Object(c.backups.Backups)
 }
 
 // prefetch empties a batch, and returns its steps.

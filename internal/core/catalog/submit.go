@@ -56,10 +56,8 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	case size > rules.MaxJobPackedBytes:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, rules.MaxJobPackedBytes)
 	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
-		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
+		return wire.Throttle(submitRetryAfterMs, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
 			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
-		refusal.Refusal.RetryAfterMs = submitRetryAfterMs
-		return refusal
 	}
 	j := c.reserve(t, c.lastJob+1, rules.CellOf(req.GetInputs()[0]), positions)
 	if j == nil {

@@ -105,9 +105,7 @@ func (t *tableState) judgeEmpty(conflict string) *wire.Outcome {
 	case t.size.runs == 0:
 		return nil
 	case t.Tidying():
-		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "table %q is still removing the runs of a large drop", t.spec.GetName())
-		outcome.Refusal.RetryAfterMs = retryAfterMs
-		return outcome
+		return wire.Throttle(retryAfterMs, "table %q is still removing the runs of a large drop", t.spec.GetName())
 	}
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q %s", t.spec.GetName(), conflict)
 }

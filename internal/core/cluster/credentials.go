@@ -29,9 +29,7 @@ func (c *Credentials) Create(req *tampv1.CreateCredentialRequest, inDoubt bool) 
 		switch {
 		case repeat && old.Suspended:
 			if inDoubt {
-				refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, `the store has yet to say whether %q was revoked; see "tamp status"`, old.Name)
-				refusal.Refusal.RetryAfterMs = 200
-				return refusal
+				return wire.Throttle(200, `the store has yet to say whether %q was revoked; see "tamp status"`, old.Name)
 			}
 			return c.Copy(made)
 		case repeat && !old.Revoked:

@@ -111,6 +111,7 @@ func (l *List) inPages(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
 		l.tree().Ascend(page{last: at}, func(p page) bool {
+			Prefetch(p.data)
 			if first {
 				p.data, first = p.from(at), false
 			}

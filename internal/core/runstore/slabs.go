@@ -85,7 +85,7 @@ func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts)
 		s.first = position
 	}
 	if s.packed.Cap()-s.packed.Len() < len(record) {
-		s.packed.Grow(max(len(record), s.list.slabs.usualBytes-2*s.packed.Cap()))
+		s.grow(len(record))
 	}
 	s.packed.Write(record)
 	s.list.sum += xxhash.Sum64(record)
@@ -99,6 +99,17 @@ func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts)
 		s.list.flush(s)
 	}
 	return pairs, overlaidRows
+}
+
+// grow makes room for a record, and for as many more as are likely.
+func (s *Slab) grow(recordBytes int) {
+	const usualRunsOfAJob = 10
+	want := s.list.slabs.usualBytes
+	if s.packed.Len() > 0 {
+		// Many cells get only one run, so without a better guide room for a whole job's is made at the second.
+		want = max(want, min(maxSlabBytes, (recordBytes+2)*usualRunsOfAJob))
+	}
+	s.packed.Grow(max(recordBytes, want-2*s.packed.Cap())) // Grow adds twice the capacity to what it is asked for.
 }
 
 // around is List.Around for a cell that has a slab.
