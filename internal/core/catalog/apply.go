@@ -10,6 +10,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// A slab that gets no run for one or two of these periods is flushed.
+const sweepSlabsEveryMs = 5000
+
 // Apply applies an entry and returns an outcome for each command. Commands have passed Check.
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
 	c.prefetchOwn()
@@ -87,6 +90,9 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.entries++
 	c.checkpointBefore(timeMs)
+	if timeMs/sweepSlabsEveryMs > c.timeMs/sweepSlabsEveryMs {
+		c.slabPool.BeginSweep()
+	}
 	c.timeMs = max(c.timeMs, timeMs)
 	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
 	c.verdicts.forget(c.timeMs-int64(c.Settings().GetVerdictMemoryMs()), &c.blocks)
@@ -97,6 +103,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 
 func (c *Catalog) endEntry() {
 	c.tidy()
+	c.slabPool.Sweep()
 	if c.backups.opening != 0 {
 		c.openHolds()
 	}

@@ -80,8 +80,14 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 
 // addRuns makes each packed run in turn the newest of its cell.
 func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
+	// Slabs have room for more runs. A commit of this many is a bulk load, whose cells seldom get more soon.
+	const bulkRuns = 256
+	first := t.lastPosition
 	for run := range runstore.Each(packed) {
 		c.addRun(t, run, from)
+	}
+	if t.lastPosition-first >= bulkRuns {
+		t.runs.FlushAll()
 	}
 }
 

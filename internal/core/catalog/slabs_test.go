@@ -63,3 +63,27 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestSlabsAreFlushedWhenIdleOrTooMany(t *testing.T) {
+	const cells, perCommit = 10_000, 100
+	c := newBackedUp()
+	for first := 0; first < cells; first += perCommit {
+		some := make([]Cell, perCommit)
+		for i := range some {
+			some[i].Window = int64((first + i) * 7919 % cells)
+		}
+		req, _ := c.ingestInto(some)
+		c.do(commitOf(req))
+	}
+	if slabs := c.slabPool.Len(); slabs >= cells || slabs < cells/2 {
+		t.Errorf("%d cells have %d slabs", cells, slabs)
+	}
+	before := listingOf(c.Table("t").Image(), &tampv1.ListFilesRequest{})
+	for end := c.timeMs + 3*sweepSlabsEveryMs; c.timeMs < end; {
+		c.Apply(&wire.Entry{TimeMs: c.timeMs + 100})
+	}
+	c.touch(c.Table("t"))
+	if c.slabPool.Len() > 0 || !slices.Equal(listingOf(c.Table("t").Image(), &tampv1.ListFilesRequest{}), before) || c.Check() != nil {
+		t.Errorf("%d idle slabs are left, or the table has changed (%v)", c.slabPool.Len(), c.Check())
+	}
+}

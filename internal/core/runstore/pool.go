@@ -7,8 +7,12 @@ import (
 	"github.com/quarrystone/tamp/internal/core/prefetch"
 )
 
-// A shard has at most this many slabs. Beyond that, one that has been idle is flushed.
-const maxSlabs = 8192
+const (
+	// A shard has at most this many slabs. Beyond that, some that have been idle are flushed.
+	maxSlabs = 8192
+	// Flushing this many takes under a millisecond.
+	slabsPerStep = 256
+)
 
 // A Pool holds the slabs of all a shard's tables. The zero value is empty.
 type Pool struct {
@@ -16,10 +20,14 @@ type Pool struct {
 	byHash flatmap.Map[uint64, *Slab]
 	spare  []*Slab
 	// Every slab ever made, and the next of them to look at when one must be flushed. This is the CLOCK algorithm.
-	all  []*Slab
-	hand int
-	runs []Run // Scratch.
+	all     []*Slab
+	hand    int
+	toSweep int   // How many more slabs the sweep looks at.
+	runs    []Run // Scratch.
 }
+
+// Len returns the number of slabs in use.
+func (p *Pool) Len() int { return p.byHash.Len() }
 
 // HashCell returns the key of a cell's slab, which is never 0.
 func HashCell(table uint64, cell Cell) uint64 {
@@ -32,8 +40,12 @@ func (p *Pool) take(hash uint64) *Slab {
 	if other := p.byHash.Get(hash); other != nil {
 		other.list.flush(other)
 	}
-	if len(p.spare) == 0 {
-		p.makeSpare()
+	if len(p.spare) == 0 && len(p.all) < maxSlabs {
+		s := &Slab{}
+		p.all, p.spare = append(p.all, s), append(p.spare, s)
+	}
+	for len(p.spare) == 0 {
+		p.flushIdle(slabsPerStep)
 	}
 	s := p.spare[len(p.spare)-1]
 	p.spare, s.hash = p.spare[:len(p.spare)-1], hash
@@ -41,31 +53,40 @@ func (p *Pool) take(hash uint64) *Slab {
 	return s
 }
 
-// makeSpare makes a new slab, or else flushes some that have been idle.
-func (p *Pool) makeSpare() {
-	if len(p.all) < maxSlabs {
-		s := &Slab{}
-		p.all, p.spare = append(p.all, s), append(p.spare, s)
-		return
+// BeginSweep has the next steps look at every slab once. A slab that gets no run between two sweeps is flushed, since
+// its spare room is then wasted.
+func (p *Pool) BeginSweep() { p.toSweep = len(p.all) }
+
+// Sweep takes a step of the sweep, if one is under way.
+func (p *Pool) Sweep() {
+	if n := min(p.toSweep, slabsPerStep); n > 0 {
+		p.toSweep -= n
+		p.flushIdle(n)
 	}
-	// A bulk ingest leaves the slabs of neighbouring cells side by side, and flushing those together costs far less.
-	const most = 64
-	idle := make([]*Slab, 0, most)
-	for len(idle) < most {
-		s := p.all[p.hand]
-		if len(idle) > 0 && (s.used || s.list != idle[0].list) {
-			break
+}
+
+// flushIdle moves the hand past some slabs, and flushes those that have had no run since it last passed them.
+func (p *Pool) flushIdle(slabs int) {
+	// The slabs of one table's neighbouring cells often lie side by side, and flushing those together costs far less.
+	idle := make([]*Slab, 0, slabsPerStep)
+	flush := func() {
+		if len(idle) > 0 {
+			idle[0].list.flushIdle(idle)
+			idle = idle[:0]
 		}
-		if !s.used {
+	}
+	for range slabs {
+		s := p.all[p.hand]
+		p.hand = (p.hand + 1) % len(p.all)
+		if s.list != nil && !s.used {
+			if len(idle) > 0 && idle[0].list != s.list {
+				flush()
+			}
 			idle = append(idle, s)
 		}
-		s.used, p.hand = false, (p.hand+1)%len(p.all)
+		s.used = false
 	}
-	l := idle[0].list
-	if !idle[0].merged {
-		l.slabs.usualBytes = idle[0].packed.Len()
-	}
-	l.flush(idle...)
+	flush()
 }
 
 func (p *Pool) give(s *Slab) {

@@ -11,7 +11,8 @@ import (
 // Ten runs are ingested for each that lasts, and putting one in the tree costs a search and a copy of its page.
 // So a cell's newest runs first gather in a slab: a buffer that is found by hash. Ingests append to it, planning reads
 // it, a job's inputs are a slice of it, and the job's output takes their place in a new buffer. Once a table has a few
-// such merged slabs they are flushed into the tree together. So does a walk through the live list's pages.
+// such merged slabs they are flushed into the tree together. A slab is also flushed once it is idle, and by
+// a walk through the live list's pages.
 //
 // A slab is no part of the replicated state. Replicas flush at different times, since only a leader plans,
 // so their pages differ. Nothing that is logged or stored may depend on where a page ends.
@@ -208,6 +209,14 @@ func (l *List) flush(slabs ...*Slab) {
 	for _, s := range slabs {
 		l.release(s)
 	}
+}
+
+// flushIdle also learns how much room the table's slabs need.
+func (l *List) flushIdle(slabs []*Slab) {
+	if !slabs[0].merged {
+		l.slabs.usualBytes = slabs[0].packed.Len()
+	}
+	l.flush(slabs...)
 }
 
 // flushCell flushes the slab of one cell.
