@@ -37,7 +37,7 @@ type Store struct {
 	// encryption holds the headers that ask the server to encrypt a new object.
 	encryption http.Header
 
-	transport *transport
+	transport *http.Transport
 	signer    *v4.Signer
 	keys      keySource
 	// S3 limits the rates of reads and of writes separately.
