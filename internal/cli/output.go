@@ -15,6 +15,8 @@ import (
 	"github.com/mattn/go-isatty"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/plainjson"
 )
 
 type jsonFlag struct {
@@ -75,7 +77,7 @@ var protoJSONOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefault
 func appendJSON(lines []byte, value any) (_ []byte, err error) {
 	start := len(lines)
 	if message, ok := value.(proto.Message); ok {
-		if plain, ok := appendPlainMessage(lines, message.ProtoReflect()); ok {
+		if plain, ok := plainjson.Append(lines, message.ProtoReflect()); ok {
 			return endJSONLine(plain, start), nil
 		}
 		value = protoJSON{message}
