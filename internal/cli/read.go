@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -195,11 +194,8 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 	request := c.request(c.Table)
 	printRow, end := c.printer(out, snapshot)
 	var rows uint64
-	err = format.Scan(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, func(cell *tampv1.Run, row *format.Row) error {
-		// The listing has whole files, which reach beyond the keys that were asked for.
-		if bytes.Compare(row.Key, request.MinKey) < 0 || request.MaxKey != nil && bytes.Compare(row.Key, request.MaxKey) > 0 {
-			return nil
-		}
+	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
+	err = format.ScanRange(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, keys, func(cell *tampv1.Run, row *format.Row) error {
 		return c.count(&rows, printRow(cell, row))
 	})
 	if err = c.scanError(out, snapshot, rows, err); rows == 0 {
