@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
 )
 
@@ -23,6 +23,18 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 		return err
 	}
 	defer store.Close()
+	var paths []string
+	for _, t := range tables {
+		for _, run := range t.fresh {
+			for _, f := range run.Decode().GetFiles() {
+				paths = append(paths, f.Path)
+			}
+		}
+	}
+	sizes, err := collector.Sizes(ctx, chores.Machine{}, store, paths)
+	if err != nil {
+		return fmt.Errorf("%w"+unchecked, err)
+	}
 	inspectors := make([]*inspector, len(tables))
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelInspections)
@@ -34,7 +46,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 					return cmp.Or(group.Wait(), ctx.Err())
 				}
 				group.Go(func() error {
-					if err := checkObject(checking, store, inspectors[i], f); err != nil {
+					if err := checkObject(checking, sizes, inspectors[i], f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
 					}
 					bar.add(1)
@@ -52,14 +64,13 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 	return nil
 }
 
-func checkObject(ctx context.Context, store *s3store.Store, inspector *inspector, f *tampv1.File) error {
-	const unchecked = "\nTo import without checking the store, add --no-check-store"
-	size, err := store.Stat(ctx, f.Path)
+const unchecked = "\nTo import without checking the store, add --no-check-store"
+
+func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, f *tampv1.File) error {
+	size, stored := sizes[f.Path]
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case !stored:
 		return fmt.Errorf("%q is not in the store", f.Path)
-	case err != nil:
-		return fmt.Errorf("%w"+unchecked, err)
 	case uint64(size) != f.Bytes:
 		return fmt.Errorf("%q has %d bytes in the store, not %d", f.Path, size, f.Bytes)
 	case !canInspect(inspector.spec):

@@ -2,20 +2,15 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"slices"
-	"sync"
+	"maps"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
-
-const parallelChecks = 32
 
 // A Survey compares a backup with the store.
 type Survey struct {
@@ -79,32 +74,8 @@ func (s *Survey) add(t *catalog.Table, sizes map[string]uint64) {
 	})
 }
 
-// missing asks for each file that the listing did not show, since an imported one may lie outside the root.
+// missing looks for the files that still have a size in sizes. An imported one may lie outside the root.
 func (v *Vault) missing(ctx context.Context, sizes map[string]uint64) ([]string, error) {
-	var (
-		mu      sync.Mutex
-		missing []string
-	)
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(parallelChecks)
-	for path, want := range sizes {
-		if want == 0 {
-			continue
-		}
-		checks.Go(func() error {
-			size, err := v.store.Stat(ctx, path)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			if err != nil || uint64(size) != want {
-				mu.Lock()
-				defer mu.Unlock()
-				missing = append(missing, path)
-			}
-			return nil
-		})
-	}
-	err := checks.Wait()
-	slices.Sort(missing)
-	return missing, err
+	maps.DeleteFunc(sizes, func(_ string, size uint64) bool { return size == 0 })
+	return collector.Missing(ctx, chores.Machine{}, v.store, sizes)
 }

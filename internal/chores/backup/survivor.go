@@ -3,12 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -67,8 +64,7 @@ func (s *Survivors) Objection(ctx context.Context) (string, error) {
 		}
 	}
 	// No shard serves until this is done, so it asks only about the live files, in many folders at once.
-	maps.DeleteFunc(s.sizes, func(_ string, size uint64) bool { return size == 0 })
-	missing, err := collector.Missing(ctx, chores.Machine{}, v.store, s.sizes)
+	missing, err := v.missing(ctx, s.sizes)
 	if err != nil || len(missing) == 0 {
 		return "", err
 	}

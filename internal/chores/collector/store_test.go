@@ -84,3 +84,19 @@ func BenchmarkDeleteFromARealStore(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "files/s")
 }
+
+func TestSizesTakeARequestForEachPageOfALargeFolder(t *testing.T) {
+	const files = filesPerListing + 10
+	b := &bucket{objects: map[string]int64{"old/other": 1}}
+	var paths []string
+	for i := range files {
+		paths = append(paths, fmt.Sprintf("old/%05d.sst", i))
+		if i != 77 {
+			b.objects[paths[i]] = int64(i)
+		}
+	}
+	sizes, err := Sizes(t.Context(), chores.Machine{}, b, paths)
+	if _, found := sizes[paths[77]]; err != nil || found || len(sizes) != files-1 || sizes[paths[files-1]] != files-1 || b.requests > 10 {
+		t.Fatalf("found %d of %d files in %d requests: %v", len(sizes), files, b.requests, err)
+	}
+}

@@ -22,6 +22,8 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -252,26 +254,38 @@ func (v *verifier) reportIfUnknown(ctx context.Context, table string, id uint64,
 
 // checkFiles reads the files if it has a format.
 func (v *verifier) checkFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File, sized map[string]bool) ([]Finding, error) {
-	var paths []string
-	for p := range files {
-		if f != nil || !sized[p] {
-			paths = append(paths, p)
+	// Those that no listing has shown yet were imported, or are amiss.
+	unseen := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(p string) bool { return sized[p] })
+	stored, err := collector.Sizes(ctx, chores.Machine{}, v.Store, unseen)
+	if err != nil {
+		return nil, err
+	}
+	var findings []Finding
+	for _, p := range unseen {
+		switch size, found := stored[p]; {
+		case !found:
+			findings = append(findings, Finding{Missing, spec.GetName(), p, fmt.Sprintf("rows: %d", files[p].GetRows())})
+		case uint64(size) != files[p].GetBytes():
+			findings = append(findings, Finding{Damaged, spec.GetName(), p, fmt.Sprintf("it has %d bytes, not %d", size, files[p].GetBytes())})
+		default:
+			sized[p] = true
 		}
 	}
+	if f != nil {
+		damaged, err := v.readFiles(ctx, spec, f, files, slices.Collect(maps.Keys(sized)))
+		if err != nil {
+			return nil, err
+		}
+		findings = append(findings, damaged...)
+	}
+	slices.SortFunc(findings, byPath)
+	return findings, nil
+}
+
+func byPath(a, b Finding) int { return strings.Compare(a.Path, b.Path) }
+
+func (v *verifier) readFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File, paths []string) ([]Finding, error) {
 	return v.each(ctx, paths, func(ctx context.Context, p string) (*Finding, error) {
-		if !sized[p] {
-			switch size, err := v.Store.Stat(ctx, p); {
-			case errors.Is(err, fs.ErrNotExist):
-				return &Finding{Missing, spec.GetName(), p, fmt.Sprintf("rows: %d", files[p].GetRows())}, nil
-			case err != nil:
-				return nil, err
-			case uint64(size) != files[p].GetBytes():
-				return &Finding{Damaged, spec.GetName(), p, fmt.Sprintf("it has %d bytes, not %d", size, files[p].GetBytes())}, nil
-			}
-		}
-		if f == nil {
-			return nil, nil
-		}
 		err := Contents(ctx, v.Store, f, spec, files[p])
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return &Finding{Damaged, spec.GetName(), p, bad.Err.Error()}, nil
@@ -306,7 +320,7 @@ func (v *verifier) each(ctx context.Context, paths []string, check func(context.
 		})
 	}
 	err := group.Wait()
-	slices.SortFunc(findings, func(a, b Finding) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(findings, byPath)
 	return findings, errors.Join(err, ctx.Err())
 }
 

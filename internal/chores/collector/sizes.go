@@ -15,8 +15,12 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// So few files of one folder are asked for one by one. For more, a listing is cheaper.
-const maxSingleChecks = 4
+const (
+	// So few files of one folder are asked for one by one. For more, a listing is cheaper.
+	maxSingleChecks = 4
+	// The pages of a listing come one after another, so a large folder is listed in several places at once.
+	filesPerListing = 8 * s3store.PageSize
+)
 
 // A Lister is the part of a Store that says which objects there are.
 type Lister interface {
@@ -26,35 +30,45 @@ type Lister interface {
 
 // Missing returns, in order, the paths that the store lacks or has at another size.
 func Missing(ctx context.Context, env chores.Env, store Lister, sizes map[string]uint64) ([]string, error) {
+	paths := slices.Sorted(maps.Keys(sizes))
+	stored, err := Sizes(ctx, env, store, paths)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(paths, func(path string) bool {
+		size, found := stored[path]
+		return found && uint64(size) == sizes[path]
+	}), nil
+}
+
+// Sizes returns the size of each of these objects that the store has. Where they lie together, it takes a request
+// for each thousand.
+func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (map[string]int64, error) {
 	byFolder := map[string][]string{}
-	for _, file := range slices.Sorted(maps.Keys(sizes)) {
+	for _, file := range paths {
 		folder, _ := path.Split(file)
 		byFolder[folder] = append(byFolder[folder], file)
 	}
 	var (
-		mu      sync.Mutex
-		missing []string
+		mu     sync.Mutex
+		stored = map[string]int64{}
 	)
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(env.Parallel(parallelChecks))
 	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
-		checks.Go(func() error {
-			stored, err := sizesOf(ctx, store, folder, byFolder[folder])
-			mu.Lock()
-			defer mu.Unlock()
-			for _, file := range byFolder[folder] {
-				if size, found := stored[file]; !found || uint64(size) != sizes[file] {
-					missing = append(missing, file)
-				}
-			}
-			return err
-		})
+		slices.Sort(byFolder[folder])
+		for files := range slices.Chunk(byFolder[folder], filesPerListing) {
+			checks.Go(func() error {
+				found, err := sizesOf(ctx, store, folder, files)
+				mu.Lock()
+				defer mu.Unlock()
+				maps.Copy(stored, found)
+				return err
+			})
+		}
 	}
-	if err := checks.Wait(); err != nil {
-		return nil, err
-	}
-	slices.Sort(missing)
-	return missing, nil
+	err := checks.Wait()
+	return stored, err
 }
 
 // sizesOf looks up some files of one folder, which are in order.
@@ -63,11 +77,16 @@ func sizesOf(ctx context.Context, store Lister, folder string, files []string) (
 	for len(files) > maxSingleChecks {
 		// Each page starts just before the next file, so other objects in the folder cost few requests.
 		page, err := store.List(ctx, folder, justBefore(files[0]))
+		if errors.Is(err, fs.ErrPermission) {
+			break // Keys may be allowed to read imported objects, and not to list their folder.
+		}
 		if err != nil {
 			return nil, err
 		}
 		for _, object := range page {
-			stored[object.Path] = object.Bytes
+			if at, wanted := slices.BinarySearch(files, object.Path); wanted {
+				stored[files[at]] = object.Bytes
+			}
 		}
 		if len(page) < s3store.PageSize {
 			return stored, nil
