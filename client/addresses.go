@@ -108,13 +108,15 @@ func (c *Client) watchAddresses() {
 			n = c.after(n)
 			sleep(c.ctx, addressWait)
 		case err != nil:
-			if failures++; failures >= len(c.nodes()) {
+			failures++
+			if failures >= len(c.nodes()) {
 				c.use(c.nodes(), nil) // The cluster may have been restored at its first addresses.
 				sleep(c.ctx, time.Second)
 			}
 			n = c.after(n)
 		default:
-			if failures = 0; latest.Version > 0 && latest.Version >= list.GetVersion() {
+			failures = 0
+			if latest.Version > 0 && latest.Version >= list.GetVersion() {
 				if latest.Version > list.GetVersion() {
 					wait = firstProbeRetry / 2
 				}

@@ -91,7 +91,7 @@ func (n *Node) gossip(m *member) {
 func (n *Node) gossipWith(ctx context.Context, m *member, other uint64, p *tampv1.Placement) {
 	for {
 		asking, cancel := context.WithTimeout(ctx, gossipPatience)
-		reply, err := wire.NewMembershipClient(m.transport.Conn(other)).Gossip(asking, &wire.PlacementGossip{ClusterId: m.genesis.ClusterId, Placement: p})
+		reply, err := wire.NewMembershipClient(m.transport.Conn(other)).Gossip(asking, &wire.PlacementGossip{ClusterId: m.genesis.ClusterId, Member: m.id, Placement: p})
 		cancel()
 		rest := gossipEvery
 		if errors.Join(err, n.LearnPlacement(reply.GetPlacement())) != nil || p.Member(m.id).IsLeaving() {
@@ -145,8 +145,12 @@ func (s membershipService) Gossip(_ context.Context, theirs *wire.PlacementGossi
 	if genesis := n.Genesis(); genesis == nil || genesis.ClusterId != theirs.ClusterId {
 		return nil, status.Error(codes.PermissionDenied, "that node is not in the caller's cluster")
 	}
-	if err := n.LearnPlacement(theirs.Placement); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	// A stranger may have been added to a copy of this cluster. Only a node that is out of touch with the members that it
+	// knows has to take a stranger's word, since all of those may have been replaced while it was down.
+	if n.Placement().Member(theirs.Member) != nil || !n.Serving() {
+		if err := n.LearnPlacement(theirs.Placement); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
 	}
 	reply := &wire.PlacementGossip{ClusterId: theirs.ClusterId}
 	if own := n.Placement(); own.Supersedes(theirs.Placement) {

@@ -26,7 +26,9 @@ type PlacementGossip struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Unset in a reply if the caller's is as new.
-	Placement     *v1.Placement `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *v1.Placement `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The caller. It is 0 in a reply.
+	Member        uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *PlacementGossip) GetPlacement() *v1.Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *PlacementGossip) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
 }
 
 type DescribeRequest struct {
@@ -239,11 +248,12 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\ttamp.wire\x1a\x1dinternal/wire/transport.proto\x1a\x1dproto/tamp/v1/placement.proto\"b\n" +
+	"\x1einternal/wire/membership.proto\x12\ttamp.wire\x1a\x1dinternal/wire/transport.proto\x1a\x1dproto/tamp/v1/placement.proto\"z\n" +
 	"\x0fPlacementGossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
-	"\tplacement\x18\x02 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\x11\n" +
+	"\tplacement\x18\x02 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\x04R\x06member\"\x11\n" +
 	"\x0fDescribeRequest\"\xa0\x01\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +

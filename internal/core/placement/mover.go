@@ -135,10 +135,20 @@ func (r *round) follow(shard uint32, seat *tampv1.Seat) {
 	}
 }
 
-// mayTake reports whether a seat's target is up, and has no other seat in the shard.
+// mayTake reports whether a seat's target is up, has room, and has no other seat in the shard.
 func (r *round) mayTake(shard uint32, seat *tampv1.Seat) bool {
 	held := r.SeatOf(shard, seat.Target)
-	return seat.Target != 0 && r.isUp(seat.Target) && (held == nil || held == seat)
+	return seat.Target != 0 && r.isUp(seat.Target) && ShortOf(r.statuses[seat.Target]) == "" && (held == nil || held == seat)
+}
+
+// ShortOf names a resource of which a member has too little to be given another replica, or returns "".
+func ShortOf(member *tampv1.NodeStatus) string {
+	for _, resource := range member.GetResources() {
+		if resource.UsedBytes >= resource.LimitBytes {
+			return resource.Name
+		}
+	}
+	return ""
 }
 
 func assign(seat *tampv1.Seat, member uint64) {

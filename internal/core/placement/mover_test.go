@@ -21,6 +21,7 @@ type fleet struct {
 	down         map[uint64]bool
 	zones        map[uint64]string
 	slow, paused bool
+	resources    []*tampv1.Resource
 	moves        int
 }
 
@@ -75,7 +76,7 @@ func (f *fleet) run(rounds int) {
 	for range rounds {
 		var statuses []*tampv1.NodeStatus
 		for _, m := range f.Current() {
-			status := &tampv1.NodeStatus{Id: m.Id, Zone: f.zones[m.Id], Placement: f.Placement}
+			status := &tampv1.NodeStatus{Id: m.Id, Zone: f.zones[m.Id], Placement: f.Placement, Resources: f.resources}
 			for _, shard := range ShardsOf(f.Placement, m.Id) {
 				if seat := f.SeatOf(shard, m.Id); seat.Holder == m.Id && (!seat.IsMoving() || !f.slow) {
 					status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: shard, Seat: seat.Id, SeatEpoch: seat.Epoch, Leader: 1})
@@ -172,14 +173,16 @@ func TestAShardsSeatsAreKeptInSeparateZones(t *testing.T) {
 	}
 }
 
-func TestMovesWaitForAResumeAndForEveryReplica(t *testing.T) {
+func TestMovesWaitForAResumeForRoomAndForEveryReplica(t *testing.T) {
 	f := newFleet(t, 3, 6, 3)
 	f.add("")
 	f.paused = true
 	f.run(10)
-	f.paused, f.down[1] = false, true
+	f.paused, f.resources = false, []*tampv1.Resource{{Name: "memory", UsedBytes: 9, LimitBytes: 8}}
+	f.run(10)
+	f.resources, f.down[1] = nil, true
 	if f.run(10); f.moves > 0 {
-		t.Fatalf("%d seats moved while paused, or while a replica was down", f.moves)
+		t.Fatalf("%d seats moved while paused, while memory was short, or while a replica was down", f.moves)
 	}
 	f.remove("n1")
 	if f.settle(); f.moves != 6 || len(f.Current()) != 3 {

@@ -5,7 +5,7 @@
 // calls Flush, and Apply if NeedsApply says so or a tick has passed. Env is called only from Flush, and
 // Machine only from New and Apply.
 //
-// It owns the log in memory, Raft's term and vote, the election timers, and the order of disk writes. Four invariants
+// It owns the log in memory, Raft's term and vote, the election timers, and the order of disk writes. Five invariants
 // make it safe:
 //
 //   - Nothing that counts towards a majority (a vote, or an acknowledgement of entries) leaves before the write that it
@@ -13,6 +13,7 @@
 //   - Only committed entries are applied. They are durable on a majority, so this member's own disk may be behind.
 //   - A member takes part only if its disk holds all that it ever promised. A boot that cannot show this copies a log
 //     from the others first. See recover.go, and package recovery for the proof.
+//   - A seat's state passes to another member at most once, and only from a disk that can be trusted. See handover.go.
 //   - A read is answered only from a state that includes a commit index which the leader confirmed after the read began.
 //
 // So timers decide only how soon a failure is noticed, and never what is committed. README.md describes the protocols.

@@ -27,12 +27,10 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.Command.claim",
 	// A member in these states serves nothing until it has recovered.
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
-	// A fixture has one member, whose seats have nowhere to move.
-	"tamp.wire.Identity.placement",
+	// A replica in the middle of a move serves nothing either.
+	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// These matter only above level 1.
 	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
-	"tamp.wire.Identity.placement", "tamp.wire.CatalogHeader.placement", "tamp.wire.Command.place", "tamp.wire.Generation.epoch",
-	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

@@ -76,12 +76,27 @@ func (s *script) cluster(round string) {
 	s.do(`configure {settings {verdict_memory_ms: 600000000}}`)
 	name, id = s.create("spent-"+round, "")
 	s.do(`drop_table {table: %q id: %d}`, name, id)
+	if s.Shard() == 0 {
+		s.do(`place {%v}`, movedAndBack())
+	}
 	if s.Shard() == 1 {
 		s.do(`divergence {members: 3 checkpoint: 1}`)
 		s.do(`record_lives {lives: 1}`)
 		s.do(`record_lives {lives: 2}`)
 		s.do(`release {token {%v}}`, s.do(`take_block {shard: 1 count: 1}`).GetLease().GetToken())
 	}
+}
+
+// movedAndBack is the placement after a second member has taken every seat, and has then been removed.
+func movedAndBack() *tampv1.Placement {
+	p := &tampv1.Placement{Version: 9, Nonce: 1, Members: []*tampv1.Member{
+		{Id: 1, Name: "n1", Address: "n1.invalid:7400"},
+		{Id: 2, Name: "n2", Address: "n2.invalid:7400", Zone: "b", State: tampv1.MemberState_MEMBER_STATE_REMOVED},
+	}}
+	for range shards {
+		p.Shards = append(p.Shards, &tampv1.ShardPlacement{Seats: []*tampv1.Seat{{Id: 1, Holder: 1, Epoch: 2}}})
+	}
+	return p
 }
 
 // marks has the next entry spend its budget on drops of nothing, so that a real one is left as a mark.

@@ -89,11 +89,14 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 		s.run("a", 0xa2, wallMs)
 		return s.Freeze(), nil
 	}))
+	must(t, n.LearnPlacement(movedAndBack()))
+	must(t, n.Close())
+	n = openNode(t, data) // The replicas store their seats' epochs as they boot.
 	for shard := range shards {
 		read(t, n, shard, func(*catalog.Catalog) {})
 	}
 	must(t, n.Close())
-	return &wire.Identity{Genesis: genesis, Id: 1}
+	return &wire.Identity{Genesis: genesis, Id: 1, Placement: movedAndBack()}
 }
 
 // writeLog appends the script's second round. Shard 0 is left as a stop leaves it. Shard 1 is left as a

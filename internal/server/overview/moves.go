@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -73,6 +74,9 @@ func (c *cluster) whyNotMoving(shard uint32, seat *tampv1.Seat) string {
 		return "no move starts while shard 0 has no leader"
 	case c.Balancer.GetPaused():
 		return `no move starts until "tamp balancer resume"`
+	}
+	if resource := placement.ShortOf(statusOf(c.ClusterStatus, seat.Target)); resource != "" {
+		return fmt.Sprintf("some wait for %s, which is short of %s", p.Name(seat.Target), resource)
 	}
 	for _, member := range append(p.Holders(shard), seat.Target) {
 		switch {

@@ -1,0 +1,60 @@
+# Moving seats
+
+**Decision, which stands.** Raft's ids are fixed seats, and members take turns at holding them. A handover continues the old holder's generation, like a restart with an intact disk at another address.
+Whenever it cannot, the new holder recovers the seat through the ordinary boot census. The placement is decided in shard 0, gossiped, and kept on every member's disk.
+[The protocol](../internal/core/replica/README.md#moving-a-seat) has the steps.
+
+## The problem
+
+Members were fixed at init, so the only way to grow was to export and import. The boot census assumes a fixed group: it is safe because it hears from *all* the others, and Raft's own
+reconfiguration would make "all" depend on a log that the recovering member may have lost.
+
+## How a seat changes hands
+
+| Option | For and against |
+| --- | --- |
+| Raft's joint consensus, with learners | The usual way. Every proof of the census, the barrier and the override would have to be redone for a changing group. Not built. |
+| Copy ahead, then recover through the census, with no handover | No new proof at all. But from the first Hello until the census ends, the group needs *both* other members. One failure then stops the shard until that member returns, and a group of one cannot move. Kept as the fallback. |
+| A handover as a third proof, with generations ordered by epoch first | The first design. See below. Not built. |
+| **A handover that keeps the generation and its nonce, and raises only the epoch** | Chosen. |
+
+Ordering by epoch first fails on paper, in two ways.
+
+- The old holder grants its state, its disk is then rolled back, and it recovers by a census and acknowledges more entries. The delayed grant arrives. The new holder's later epoch outranks that recovery, and it lacks those entries.
+- The new holder recovers by a census while the old one is cut off, acknowledges entries, and loses its disk. The old one, which has never stopped, grants its stale state to the next request.
+
+Closing those takes a mode for each epoch, and replies from a majority before a handover may start. With the epoch *last* in the order, any census supersedes every handover before it, so both
+cases are the ones that the census already handles: an old machine that comes back. Safety then rests only on passing a generation on once, and not on the placement at all.
+So a cancelled move is just another move, back to the old holder, and needs no agreement with it.
+
+The epoch is still needed for progress. Without it, a former holder that boots from an old disk begins a recovery and unseats the rightful one. Peers ignore a lower epoch, which is as safe as losing a message.
+
+## Where the placement is kept
+
+The plan was one record with the settings, copied to every shard. But a member needs the placement before it can reach any shard, so it must be gossiped and stored in the member file anyway, and copies in other shards would add nothing.
+It is a record of its own in shard 0, which takes the first proposal for each version. Proposals are made from the members' copies, so versions do not go back in an override.
+
+## The layout
+
+Seats are dealt to the least crowded zone, then to the member with the fewest, with ties to the first member. The same groups therefore recur: 9 members make three groups of 3, and with 3 replicas and no zones no member has more than 4 companions.
+Members then trade places for as long as that saves a move. Growing from 3 to 9 moves 48 seats and replacing one of 9 moves 8, which are the least possible. Going from 6 to 5 moves 21, where 12 would do if companions did not count.
+
+## Evidence
+
+@EVIDENCE@
+
+## What failed
+
+The replica's fault test cancels and redirects moves at any moment, which the real mover never does. It found no loss, but three ways to get stuck.
+
+- A former holder, rolled back to an earlier epoch of its own, was ignored by its peers for ever, while the new holder waited for it. It now takes their word for its epoch.
+- A delayed reply to an earlier request sent a group of one into a census that could never end. Replies now name their request.
+- Two replicas each went on writing to the other's former holder. One that has no leader now announces itself to every claimant.
+
+The first run on separate machines left all 120 workers at the three old members, with the new ones serving only busy writers. Clients now move with the chance that evens them out.
+
+## Limits
+
+- A seat that falls back on the census counts as one lost disk until it has recovered. That takes a reboot or a lost disk at one of its two holders in the middle of a move, or 2 s of silence from the old one.
+- In a group of one, a holder that loses its disk between the grant and the start leaves the shard waiting for an override.
+- An override that forgets an added member, while every member that knew of it is down, can give its id to another. The forgotten one must then be emptied and added again.
