@@ -44,7 +44,7 @@ type storedWrite struct {
 func newDisk() *disk { return &disk{files: map[uint64][]byte{}} }
 
 func (d *disk) clone() *disk {
-	return &disk{state: d.state, entries: slices.Clone(d.entries), base: d.base, files: maps.Clone(d.files)}
+	return &disk{state: d.state, entries: slices.Clone(d.entries), base: d.base, files: maps.Clone(d.files), joined: d.joined}
 }
 
 func (d *disk) last() uint64 { return d.base + uint64(len(d.entries)) }
