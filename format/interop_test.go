@@ -72,7 +72,7 @@ func TestAClusterOnMinIOMergesInPartsAndLeavesOnlyLiveFiles(t *testing.T) {
 		must(err)
 		w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, store, ingest), sstable.Format)
 		must(err)
-		rows := numbered(i, 10, 2000, 1000)
+		rows := numbered(i, 10, 4000, 1000)
 		files, err := w.WriteRun(rows)
 		must(err)
 		_, err = ingest.Commit(ctx, &tampv1.Run{Files: files})
