@@ -16,8 +16,8 @@ const (
 // maxApplyBytes bounds one call of Apply, so that heartbeats go out during a long replay.
 const maxApplyBytes = 256 << 10
 
-// followerBatchBytes is how much a follower lets gather before it applies. It takes about as long as a sync, which it overlaps.
-const followerBatchBytes = 16 << 10
+// followerBatchBytes is how much a follower lets gather before it applies. It takes a millisecond or two.
+const followerBatchBytes = 64 << 10
 
 // A member with more than this to apply would keep its shard waiting if it took over.
 const replayingBytes = 4 << 20

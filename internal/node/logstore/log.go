@@ -32,8 +32,6 @@ const (
 	segmentReaders = 8
 	// The index remembers this many of the processes that wrote to the log.
 	rememberedWriters = 256
-	// A larger buffer, as after a replica's recovery, is not kept for the next write.
-	maxKeptBufferBytes = 8 << 20
 )
 
 // LogConfig describes a node's log.
@@ -74,7 +72,7 @@ type Log struct {
 	headIsNew bool
 	writer    *wire.LogWriter // This process, and the last record so far.
 	syncs     []*wire.SyncMarker
-	buffer    []byte
+	records   recordWriter
 	// After a failed write nothing is known of the disk, so every later write fails too.
 	failed error
 }
@@ -258,17 +256,8 @@ func (l *Log) append(record *wire.LogRecord) error {
 	}
 	s := l.lastSegment()
 	record.Number = l.writer.LastRecord + 1
-	data, size, err := encodeRecord(l.buffer, s.Salt, s.Bytes, record)
+	size, err := l.records.write(l.head, s, record)
 	if err != nil {
-		return err
-	}
-	if cap(data) <= maxKeptBufferBytes {
-		l.buffer = data
-	}
-	if _, err := l.head.WriteAt(data, int64(s.Bytes)); err != nil {
-		return err
-	}
-	if err := l.head.SyncData(); err != nil {
 		return err
 	}
 	s.Bytes += size
@@ -297,6 +286,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return err
 	}
+	bypassCache(head)
 	l.head, l.headIsNew, l.lastFile = head, !reused, max(l.lastFile, next.File)
 	// Even a spare may have been made by a process that died before it synced the folder.
 	if err := syncDir(l.fs, l.dir); err != nil {
