@@ -63,9 +63,8 @@ func FuzzSegment(f *testing.F) {
 	const salt = 0x0123456789abcdef
 	w := appendWrite(0, 1, []byte("entry"))
 	record := &wire.LogRecord{Number: 1, Writes: []*wire.ShardWrite{{Entries: w.Entries, State: w.State}}}
-	size := uint64(recordHeadBytes + record.SizeVT())
-	data := make([]byte, size+3)
-	must(f, encodeRecord(data[:size], salt, 0, record))
+	data, size, err := encodeRecord(nil, salt, 0, record)
+	must(f, err)
 	f.Add(data[:size+3], size, false)
 	f.Add(data[:size], size, true)
 	f.Add(data[recordHeadBytes:size], uint64(0), false)

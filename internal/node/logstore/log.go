@@ -32,6 +32,8 @@ const (
 	segmentReaders = 8
 	// The index remembers this many of the processes that wrote to the log.
 	rememberedWriters = 256
+	// A larger buffer, as after a replica's recovery, is not kept for the next write.
+	maxKeptBufferBytes = 8 << 20
 )
 
 // LogConfig describes a node's log.
@@ -72,7 +74,7 @@ type Log struct {
 	headIsNew bool
 	writer    *wire.LogWriter // This process, and the last record so far.
 	syncs     []*wire.SyncMarker
-	records   recordWriter
+	buffer    []byte
 	// After a failed write nothing is known of the disk, so every later write fails too.
 	failed error
 }
@@ -256,8 +258,17 @@ func (l *Log) append(record *wire.LogRecord) error {
 	}
 	s := l.lastSegment()
 	record.Number = l.writer.LastRecord + 1
-	size, err := l.records.write(l.head, s, record)
+	data, size, err := encodeRecord(l.buffer, s.Salt, s.Bytes, record)
 	if err != nil {
+		return err
+	}
+	if cap(data) <= maxKeptBufferBytes {
+		l.buffer = data
+	}
+	if _, err := l.head.WriteAt(data, int64(s.Bytes)); err != nil {
+		return err
+	}
+	if err := l.head.SyncData(); err != nil {
 		return err
 	}
 	s.Bytes += size
@@ -286,7 +297,6 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return err
 	}
-	bypassCache(head)
 	l.head, l.headIsNew, l.lastFile = head, !reused, max(l.lastFile, next.File)
 	// Even a spare may have been made by a process that died before it synced the folder.
 	if err := syncDir(l.fs, l.dir); err != nil {

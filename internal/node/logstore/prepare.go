@@ -10,9 +10,9 @@ import (
 // the log has no file to reuse, it fills the next one with zeros beforehand, off the path of its writes.
 
 const (
-	// A write of the log never queues behind more than this.
-	fillStepBytes = 256 << 10
-	// The same for its sync, where the page cache is in the way.
+	// Larger writes would make the page cache hold the file in large pages, and write each back whole at every sync.
+	fillWriteBytes = pageBytes
+	// A sync of the log never queues behind more than this.
 	fillSyncBytes = 1 << 20
 	// A log that has written less than this part of a segment is too quiet to need the next one yet.
 	busyShare = 16
@@ -44,30 +44,12 @@ func fillWithZeros(fs vfs.FS, path string, size uint64) error {
 	if err != nil {
 		return err
 	}
-	err = writeZeros(file, size/pageBytes*pageBytes)
-	return errors.Join(err, file.Close())
-}
-
-func writeZeros(file vfs.File, size uint64) error {
-	// Large writes would make the page cache hold the file in large pages, and write each back whole at every sync.
-	direct, step := bypassCache(file), uint64(pageBytes)
-	if direct {
-		step = fillStepBytes
-	}
-	zeros := alignedBuffer(int(step))
-	for left := size; left > 0; {
-		n := min(step, left)
-		left -= n
+	zeros := make([]byte, fillWriteBytes)
+	for done := uint64(fillWriteBytes); err == nil && done <= size; done += fillWriteBytes {
 		clear(zeros) // A vfs.File may change what it is given to write.
-		if _, err := file.Write(zeros[:n]); err != nil {
-			return err
-		}
-		if direct || left%fillSyncBytes != 0 {
-			continue
-		}
-		if err := file.SyncData(); err != nil {
-			return err
+		if _, err = file.Write(zeros); err == nil && (done%fillSyncBytes == 0 || done+fillWriteBytes > size) {
+			err = file.SyncData()
 		}
 	}
-	return file.SyncData()
+	return errors.Join(err, file.Close())
 }

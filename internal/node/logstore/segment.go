@@ -27,18 +27,24 @@ const (
 	segmentSuffix   = ".segment"
 	saltBytes       = 8
 	recordHeadBytes = saltBytes + 8 + 4
+	// A write is padded to the end of a page. The kernel would otherwise read the rest of that page from the disk first.
+	pageBytes = 4096
 )
 
-// encodeRecord fills b, which has room for exactly the record and its head.
-func encodeRecord(b []byte, salt, offset uint64, record *wire.LogRecord) error {
-	length, err := record.MarshalToSizedBufferVT(b[recordHeadBytes:])
-	if err != nil {
-		return err
+// encodeRecord returns a record with its padding, in buffer if that is large enough, and its size without.
+func encodeRecord(buffer []byte, salt, offset uint64, record *wire.LogRecord) (padded []byte, size uint64, err error) {
+	length := record.SizeVT()
+	end := recordHeadBytes + length
+	padding := int(-(offset + uint64(end)) % pageBytes)
+	b := slices.Grow(buffer[:0], end+padding)[:end+padding]
+	if _, err := record.MarshalToSizedBufferVT(b[recordHeadBytes:end]); err != nil {
+		return nil, 0, err
 	}
+	clear(b[end:])
 	binary.BigEndian.PutUint64(b, salt)
 	binary.BigEndian.PutUint64(b[saltBytes:], uint64(length))
-	binary.BigEndian.PutUint32(b[recordHeadBytes-4:], recordSum(offset, b))
-	return nil
+	binary.BigEndian.PutUint32(b[recordHeadBytes-4:], recordSum(offset, b[:end]))
+	return b, uint64(end), nil
 }
 
 func recordSum(offset uint64, record []byte) uint32 {
