@@ -7,6 +7,7 @@ The prototype's figures: starting empty, collection took 26 to 30% of the leader
 
 **Options.** A fixed high `GOGC` makes the large heap worse. `GOMEMLIMIT` needs a number that only the operator knows. A ballast fixes the small end alone.
 We set the percentage after each collection instead: grow by 256 MiB at least, by the live size up to 2 GiB, and by 30% from 6.7 GiB on.
+A quiet process grows only by what it allocates in 10 s, or 32 MiB: an idle coordinator would otherwise fill the 256 too.
 Setting `GOGC` or `GOMEMLIMIT` turns this off.
 
 `tamp-lab bench cycle --jobs 60000`, metadata only, three nodes, two alternating rounds on 16 cores shared with other work (load average 30):

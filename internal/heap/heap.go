@@ -19,6 +19,9 @@ const (
 )
 
 const (
+	// A small heap grows by less if that lasts for quietPeriod, but by no less than quietGrowthBytes.
+	quietGrowthBytes = 32 << 20
+	quietPeriod      = 10 * time.Second
 	// A large heap grows by this much, or by minPercent if that is more. It never doubles.
 	maxGrowthBytes = 2 << 30
 	minPercent     = 30
@@ -44,6 +47,8 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 		tune    func(struct{})
 		goal    float64
 		tunedAt time.Time
+		// allocated is the process's total when it was last tuned.
+		allocated uint64
 	)
 	tune = func(struct{}) {
 		mu.Lock()
@@ -51,7 +56,10 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 		if !stopped {
 			live := scannedBytes()
 			goal *= math.Exp2(-time.Since(tunedAt).Seconds() / goalHalfLife.Seconds())
-			p := percent(live, max(minGrowthBytes, uint64(max(goal-float64(live), 0))))
+			total := sum("/gc/heap/allocs:bytes")
+			least := leastGrowth(total-allocated, time.Since(tunedAt), minGrowthBytes)
+			allocated = total
+			p := percent(live, max(least, uint64(max(goal-float64(live), 0))))
 			// Near the machine's limit, the heap must be collected before it has grown past it.
 			p = min(p, int(max(100*(Limit()/limitShare)/max(live, runtimeLeastBytes), leastPercent)))
 			goal, tunedAt = float64(live)+float64(max(live, runtimeLeastBytes))*float64(p)/100, time.Now()
@@ -70,17 +78,27 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 	}
 }
 
+// leastGrowth spares a quiet process the memory that only a busy one needs to be collected seldom.
+func leastGrowth(allocatedBytes uint64, during time.Duration, whenBusy uint64) uint64 {
+	wanted := float64(allocatedBytes) * quietPeriod.Seconds() / max(during, time.Millisecond).Seconds()
+	return min(max(uint64(wanted), quietGrowthBytes), whenBusy)
+}
+
 func percent(liveBytes, minGrowthBytes uint64) int {
 	growth := min(max(liveBytes, minGrowthBytes), maxGrowthBytes)
 	return int(max(100*growth/max(liveBytes, runtimeLeastBytes), minPercent))
 }
 
 // scannedBytes is what the runtime applies the percentage to.
-func scannedBytes() (total uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
-	metrics.Read(samples)
-	for _, sample := range samples {
-		total += sample.Value.Uint64()
+func scannedBytes() uint64 {
+	return sum("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+}
+
+func sum(names ...string) (total uint64) {
+	for _, name := range names {
+		sample := []metrics.Sample{{Name: name}}
+		metrics.Read(sample)
+		total += sample[0].Value.Uint64()
 	}
 	return total
 }

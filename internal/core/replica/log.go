@@ -161,7 +161,13 @@ func entriesToWire(entries []*pb.Entry) []*wire.LogEntry {
 func entriesFromWire(entries []*wire.LogEntry) []*pb.Entry {
 	out := make([]*pb.Entry, len(entries))
 	for i, e := range entries {
-		out[i] = &pb.Entry{Index: new(e.GetIndex()), Term: new(e.GetTerm()), Data: e.GetData()}
+		// Raft's fields are pointers. One object for all three leaves the collector less to follow in a long log.
+		whole := &struct {
+			entry       pb.Entry
+			index, term uint64
+		}{index: e.GetIndex(), term: e.GetTerm()}
+		whole.entry.Index, whole.entry.Term, whole.entry.Data = &whole.index, &whole.term, e.GetData()
+		out[i] = &whole.entry
 	}
 	return out
 }
