@@ -82,11 +82,15 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
 	// Slabs have room for more runs. A commit of this many is a bulk load, whose cells seldom get more soon.
 	const bulkRuns = 256
-	first := t.lastPosition
+	added := 0
 	for run := range runstore.Each(packed) {
 		c.addRun(t, run, from)
+		added++
+		if added%(4*bulkRuns) == 0 {
+			t.runs.FlushAll() // The next cells reuse these slabs, which are in the cache.
+		}
 	}
-	if t.lastPosition-first >= bulkRuns {
+	if added >= bulkRuns {
 		t.runs.FlushAll()
 	}
 }

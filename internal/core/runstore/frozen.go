@@ -18,7 +18,7 @@ func (l *List) Frozen() List { return l.frozenWith(l.slabs.all) }
 // FrozenIn returns a copy that may lack runs outside some cells, and reports whether it is whole.
 func (l *List) FrozenIn(cells *tampv1.Cells) (frozen List, whole bool) {
 	minWindow, maxWindow := WindowsOf(cells)
-	found := make([]*Slab, 0, maxMergedSlabs)
+	found := make([]*Slab, 0, 16)
 	for i, window := range l.slabs.windows {
 		if minWindow <= window && window <= maxWindow && l.slabs.all[i].cell.In(cells) {
 			found = append(found, l.slabs.all[i])

@@ -276,7 +276,7 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 // insert puts the runs of some slabs into the tree. It sorts them, so that it copies each page once.
 func (l *List) insert(slabs []slabRuns) {
 	slices.SortFunc(slabs, func(a, b slabRuns) int { return a.first.Compare(b.first.Cell) })
-	pieces := make([]string, 0, 2*maxMergedSlabs+1)
+	pieces := make([]string, 0, 32)
 	for len(slabs) > 0 {
 		old, isLast := make([]page, 0, 1), false
 		l.pages.AscendHint(page{last: slabs[0].first}, func(p page) bool {

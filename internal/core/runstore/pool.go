@@ -78,7 +78,11 @@ func (p *Pool) flushIdle(slabs int) {
 	for range slabs {
 		s := p.all[p.hand]
 		p.hand = (p.hand + 1) % len(p.all)
-		if s.list != nil && !s.used {
+		switch {
+		case s.list == nil || s.used:
+		case s.merged:
+			s.list.flushMerged()
+		default:
 			if len(idle) > 0 && idle[0].list != s.list {
 				flush()
 			}

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/prefetch"
 )
 
 // Ten runs are ingested for each that lasts, and putting one in the tree costs a search and a copy of its page.
@@ -20,8 +22,9 @@ import (
 const (
 	// A slab is flushed at this size.
 	maxSlabBytes = 4 * MaxPageBytes
-	// A table's merged slabs are flushed when it has this many, which is about a page of outputs.
-	maxMergedSlabs = 8
+	// A table's merged slabs are flushed when it has this many. Jobs end out of order, so it takes several
+	// pages of outputs for each page of the tree to get a few.
+	maxMergedSlabs = 64
 )
 
 // A Slab holds the newest runs of one cell. It is never empty, except between SlabFor and Add.
@@ -205,7 +208,7 @@ func (l *List) release(s *Slab) {
 
 // flush moves the runs of some slabs into the tree, and ends the slabs.
 func (l *List) flush(slabs ...*Slab) {
-	l.insert(appendRunsOf(make([]slabRuns, 0, maxMergedSlabs), slabs))
+	l.insert(appendRunsOf(make([]slabRuns, 0, len(slabs)), slabs))
 	for _, s := range slabs {
 		l.release(s)
 	}
@@ -213,9 +216,7 @@ func (l *List) flush(slabs ...*Slab) {
 
 // flushIdle also learns how much room the table's slabs need.
 func (l *List) flushIdle(slabs []*Slab) {
-	if !slabs[0].merged {
-		l.slabs.usualBytes = slabs[0].packed.Len()
-	}
+	l.slabs.usualBytes = slabs[0].packed.Len()
 	l.flush(slabs...)
 }
 
@@ -229,9 +230,15 @@ func (l *List) flushCell(cell Cell) {
 // flushMerged flushes the slabs that have a job's output.
 func (l *List) flushMerged() {
 	for _, s := range l.slabs.merged {
+		prefetch.Object(s)
+	}
+	for _, s := range l.slabs.merged {
+		s.merged = false
 		s.prefetchRuns()
 	}
-	l.flush(append(make([]*Slab, 0, maxMergedSlabs), l.slabs.merged...)...)
+	merged := l.slabs.merged
+	l.slabs.merged = merged[:0]
+	l.flush(merged...)
 }
 
 // FlushAll moves all the runs that are in slabs into the tree.
