@@ -26,7 +26,7 @@ var core = map[string][]string{
 	"internal/core/cluster":   {},
 	"internal/core/catalog":   {"internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster"},
 	"internal/core/level0":    {"internal/core/level0/wire"},
-	"internal/core/dispatch":  {"internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
+	"internal/core/dispatch":  {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":   {},
 	"internal/core/histogram": {},

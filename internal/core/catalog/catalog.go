@@ -16,6 +16,8 @@ const MaxClockLeadMs = 500
 
 // An Observer hears, during Apply, of changes that may make a chance to merge. The runs that it is shown are reused.
 type Observer interface {
+	// Prefetch says that the cell with this runstore.HashCell may soon have an ingest.
+	Prefetch(cellHash uint64)
 	// Ingested reports a run that has become the newest of its cell.
 	Ingested(t *Table, at Place, bytes uint64, facts Facts)
 	// Freed reports that the runs in s have changed or are no longer reserved. It is shown them with up to one
@@ -211,6 +213,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 
 type nobody struct{}
 
+func (nobody) Prefetch(uint64)                       {}
 func (nobody) Ingested(*Table, Place, uint64, Facts) {}
 func (nobody) Freed(*Table, Span, []Run)             {}
 func (nobody) Reserved(*Table, []Position)           {}

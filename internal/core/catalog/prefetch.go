@@ -140,6 +140,7 @@ func (c *Catalog) fetchContents(s *step) {
 		const factsBytes = 32
 		s.slab.FetchRoom(len(s.result.Runs) + factsBytes)
 		prefetch.Object(t.retention)
+		c.observer.Prefetch(s.slab.CellHash())
 	}
 }
 

@@ -114,7 +114,8 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 
 // HoldsBack reports whether a table's own backlog keeps it from new ingests.
 func (d *Dispatcher) HoldsBack(t *catalog.Table) bool {
-	return pressed(t) || d.bytesBehind(t) > maxBacklogBytes(t)
+	limit := maxBacklogBytes(t)
+	return pressed(t) || (t.Bytes() > limit && d.bytesBehind(t) > limit)
 }
 
 func maxBacklogBytes(t *catalog.Table) uint64 {

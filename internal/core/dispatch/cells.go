@@ -12,6 +12,9 @@ import (
 // A cell is what the leader knows of one cell that may have a merge, now or later. A cell at rest has none.
 type cell struct {
 	catalog.Cell
+	// Its table, in both forms, so that most ingests need not read the first. They are nil once it is forgotten.
+	table *table
+	of    *catalog.Table
 	// The number of its next run, and when its last arrived.
 	nextNumber uint64
 	arrivedMs  int64
@@ -124,7 +127,7 @@ func (t *table) addCell(key catalog.Cell) *cell {
 	if key.Partition != t.label {
 		t.label = strings.Clone(key.Partition)
 	}
-	c := &cell{Cell: catalog.Cell{Partition: t.label, Window: key.Window}, tombstoneMs: runstore.Never}
+	c := &cell{Cell: catalog.Cell{Partition: t.label, Window: key.Window}, table: t, of: t.Table, tombstoneMs: runstore.Never}
 	c.hints = c.firstHint[:0]
 	t.known[c.Cell] = c
 	return c
@@ -151,11 +154,8 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	if !planned(of) || (facts.First == 0 && !tombstones) {
 		return
 	}
-	t := d.table(of)
-	c := t.known[at.Cell]
-	if c == nil {
-		c = t.addCell(at.Cell)
-	}
+	c := d.cellForIngest(of, at.Cell)
+	t := c.table
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
 	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) {
@@ -377,4 +377,5 @@ func (d *Dispatcher) forget(t *table, c *cell) {
 	t.makeUnready(c)
 	d.stopTimer(t, c)
 	delete(t.known, c.Cell)
+	c.table, c.of = nil, nil
 }

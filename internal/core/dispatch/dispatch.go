@@ -64,6 +64,7 @@ type plans struct {
 	timers     indexedHeap[*table]
 	cellTimers int
 	scans      []*scan
+	cache      cellCache
 	searches   []*table
 	retries    retries
 	failures   failures

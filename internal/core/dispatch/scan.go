@@ -85,6 +85,9 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 		d.timers.remove(t)
 		d.cellTimers -= t.timers.len()
 		t.count(t.ready.negated())
+		if len(t.known) > 0 {
+			clear(d.cache)
+		}
 		t.cells, t.fanIn = newCells(), fanIn
 	}
 	if of.Dropped() {

@@ -113,6 +113,9 @@ func (p *Pool) FetchSlot(table uint64, cell Cell) SlabFetch {
 	return SlabFetch{hash: hash}
 }
 
+// CellHash returns the cell's HashCell.
+func (f *SlabFetch) CellHash() uint64 { return f.hash }
+
 // FetchSlab is the second step.
 func (p *Pool) FetchSlab(f *SlabFetch) {
 	f.slab = p.byHash.Get(f.hash)
