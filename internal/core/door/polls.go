@@ -100,12 +100,21 @@ func (d *Door) claim() {
 	hasRoom := func(l *link) bool {
 		return !l.silent(d.now) && slices.ContainsFunc(l.offers, func(o *wire.Offer) bool { return l.unclaimed(o) > 0 })
 	}
-	for e := d.polling.Front(); e != nil && slices.ContainsFunc(d.links, hasRoom); e = e.Next() {
+	if !slices.ContainsFunc(d.links, hasRoom) {
+		return
+	}
+	for e := d.polling.Front(); e != nil; e = e.Next() {
 		s := e.Value.(*Session)
 		if d.now-s.heardAt > timing.SessionAlive {
 			return
 		}
 		for _, group := range s.idle {
+			if len(group.waiters) == 0 {
+				continue
+			}
+			if !slices.ContainsFunc(d.links, hasRoom) {
+				return
+			}
 			d.claimFor(s, group)
 		}
 	}
