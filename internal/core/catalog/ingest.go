@@ -119,10 +119,12 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), packedFiles...), 0)
 	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts)
 
-	total := t.size
-	total.add(run, &facts)
-	total.overlaidRows += overlaidRows
-	c.setSize(t, total, t.pairs+pairs)
+	// This is setSize without its copies, which stall the processor just after the fields are written.
+	t.size.add(run, &facts)
+	t.size.overlaidRows += overlaidRows
+	t.pairs += pairs
+	c.gauges.files += int64(facts.Files)
+	c.gauges.pairs += pairs
 	c.totals.IngestedBytes += run.Bytes
 	t.ingestedBytes += run.Bytes
 	t.history.record(t, at.Span())

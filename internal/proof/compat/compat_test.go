@@ -287,6 +287,15 @@ func probe(c *catalog.Catalog) (out string) {
 			counter += left - mostProbed
 		}
 	}
+	// The refusal of a false replay says what the producer's summary of that commit holds.
+	for table := range c.TablesAfter(0) {
+		if name := table.Spec().GetName(); strings.HasPrefix(name, "blocks-") {
+			token := apply(0, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: name}}}).GetLease().GetToken()
+			for sequence := range uint64(2) {
+				out += line("replay", apply(0, result(&tampv1.CommitRequest{Token: token, Producer: "p", Sequence: sequence + 1})).GetVerdict())
+			}
+		}
+	}
 	for _, round := range []string{"a", "b"} {
 		for shard := range shards {
 			reserve := &wire.ReservePaths{Table: next.GetTable().GetId(), Paths: []string{oldPath(round, shard, 0)}}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
@@ -16,8 +17,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/level0"
 	old "github.com/quarrystone/tamp/internal/core/level0/wire"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -36,7 +39,7 @@ var leftOut = []protoreflect.FullName{
 }
 
 // A new field or enum value of a stored message of our own fails here, until a fixture has it.
-func TestTheFixturesHaveEveryStoredField(t *testing.T) {
+func TestOldFixturesHaveEveryStoredField(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/*")
 	must(t, err)
 	c := coverage{}
@@ -57,7 +60,9 @@ func TestTheFixturesHaveEveryStoredField(t *testing.T) {
 			snapshot, err := folder.Snapshots(shard).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return io.ReadAll(r) })
 			must(t, err)
 			data, _ := snapshot.([]byte)
-			c.addSnapshot(t, data)
+			if packed := c.addSnapshot(t, data); packed != "" {
+				expect(t, fixture, fmt.Sprint("packed-", shard), packed)
+			}
 		}
 		must(t, folder.Close())
 	}
@@ -137,7 +142,8 @@ func (c coverage) addStruct(v reflect.Value) {
 }
 
 // addSnapshot follows the layout of wire/snapshot.proto. Each packed section has a count in a header, or is always there.
-func (c coverage) addSnapshot(t *testing.T, data []byte) {
+// It returns how the packed records of level 1 are read, since much of them shows in no answer until later.
+func (c coverage) addSnapshot(t *testing.T, data []byte) (described string) {
 	r := bufio.NewReader(bytes.NewReader(data))
 	number := func() uint64 {
 		n, err := binary.ReadUvarint(r)
@@ -156,14 +162,17 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) {
 			c.add(m.ProtoReflect())
 		}
 	}
-	skipPacked := func() {
-		for len(item()) > 0 {
-			continue
+	levelZero := number() == level0.SnapshotVersion
+	packed := func(add func(string) string) {
+		for b := item(); len(b) > 0; b = item() {
+			if !levelZero {
+				described += add(string(b))
+			}
 		}
 	}
 	// Both levels have the same sections.
 	kinds := []proto.Message{&wire.CatalogHeader{}, &wire.TableHeader{}, &wire.KeptRuns{}, &wire.SavedJob{}, &wire.SavedLease{}, &wire.SavedVerdicts{}}
-	if number() == level0.SnapshotVersion {
+	if levelZero {
 		kinds = []proto.Message{&old.CatalogHeader{}, &old.TableHeader{}, &old.KeptRuns{}, &old.SavedJob{}, &old.SavedLease{}, &old.SavedVerdicts{}}
 	}
 	header, table := kinds[0], kinds[1]
@@ -173,14 +182,37 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) {
 	messages(1, header)
 	for range count(header, "tables") {
 		messages(1, table)
-		skipPacked()
-		skipPacked()
+		packed(c.addRuns)
+		packed(c.addGarbage)
 		if count(table, "imported_runs") > 0 {
-			skipPacked()
+			packed(c.addGarbage)
 		}
 		messages(count(table, "kept"), kinds[2])
 	}
 	messages(count(header, "jobs"), kinds[3])
 	messages(count(header, "leases"), kinds[4])
 	messages(count(header, "verdict_pages"), kinds[5])
+	return described
+}
+
+func (c coverage) addRuns(page string) (described string) {
+	for run := range runstore.Each(page) {
+		c.addStruct(reflect.ValueOf(run.Facts()))
+		described += line("run", run.Place, run.Facts())
+		for f := range run.EachFile() {
+			c.addStruct(reflect.ValueOf(*f))
+			described += line("file", f)
+		}
+	}
+	return described
+}
+
+func (c coverage) addGarbage(packed string) string {
+	record := garbage.Parse(packed)
+	c.addStruct(reflect.ValueOf(record))
+	described := line("garbage", record)
+	for from, name := range record.Files {
+		described += line("removed", from, name)
+	}
+	return described
 }

@@ -15,7 +15,7 @@ import (
 func (s *script) blocks(round string) {
 	name, id := s.create("blocks-"+round, `policy {weight: 2 purge_ms: 86400000}`)
 	s.alter(name, `format_options: "changed"`)
-	block := s.do(`take_block {shard: %d count: 4}`, s.Shard()).GetLease().GetToken()
+	block := s.do(`take_block {shard: %d count: 5}`, s.Shard()).GetLease().GetToken()
 	token := func(n uint64) *tampv1.Token {
 		return &tampv1.Token{Incarnation: block.Incarnation, Shard: block.Shard, Counter: block.Counter + n, TableId: id, Revision: 1}
 	}
@@ -30,6 +30,13 @@ func (s *script) blocks(round string) {
 		TableId: id, Incarnation: block.Incarnation, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 1, Written: written}},
 	}}))
 	s.do(`renew {token {%v}}`, token(3))
+	// A replacement in several partitions, with a run that is too large for an ordinary job.
+	wide := append(runOf(token(4), 3), runOf(token(4), 4)...)
+	wide[1].Partition, wide[1].Files[0].Bytes = "eu", 1<<30
+	wide[1].Files[0].Path += "2"
+	s.apply(result(&tampv1.CommitRequest{Token: token(4), Runs: wide, Replace: &tampv1.Replacement{
+		TableId: id, Incarnation: block.Incarnation, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 2, Written: written + 1}},
+	}}))
 }
 
 // parts leaves a run with a file that was moved into it, a purge that is being cut, a last round, and a quarantined file.
