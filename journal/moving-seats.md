@@ -41,7 +41,24 @@ Members then trade places for as long as that saves a move. Growing from 3 to 9 
 
 ## Evidence
 
-@EVIDENCE@
+**Under load.** Nine servers and two generators, each a machine with 8 cores. The cluster has default settings and no store. Each generator runs
+`tamp-lab bench cycle --cluster A,B,C --rate R --writers 3000 --listings 100 --window 5s` over 4,000 tables, and knows only the first three addresses. Meanwhile `tamp node add` adds six
+members, and later `tamp node remove` removes them. Three members do about 25,100 jobs/s flat out. Each row is one run, and each run's final listings were verified.
+
+| Jobs/s offered | Files/s | 3 to 9 | 9 to 3 | Slowest commit | Attempts redone |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 180,000 | 16 s | 26 s | 147 ms | 0 |
+| 20,000 | 180,000 | 13 s | 23 s | 196 ms | 0 |
+| 24,000 | 215,000 | 16 s | 24 s | 225 ms | 0 |
+
+In the last run three members barely keep up, and jobs start up to 1.3 s late while there are only three.
+
+**Power cuts.** A script grew the cluster to nine and shrank it to three, eight times over, with 768 seats moved, under `tamp-lab chaos --cluster A,B,C --crowd --rate 500 --duration 200s`.
+Seven of the machines lost power 35 times in all, with their unsynced writes and markers. The checker found no violation among 1,009,847 acknowledged results. That mode does not check time bounds. The longest stall was 728 ms.
+
+**Simulation.** Every fourth seed of the simulator moves seats. 14,000 such seeds made 26,589 handovers, 2,737 recoveries of a moved seat by census and 340 cancelled moves. Five failed, each through a mistake in the simulator, since fixed.
+Two planted bugs show that the replica's fault test can see this kind of loss: granting a generation twice is caught in 1,942 of 2,000 seeds, and a request that outlives a rollback in 1,923.
+The simulator never moves seats during an upgrade.
 
 ## What failed
 
@@ -51,7 +68,8 @@ The replica's fault test cancels and redirects moves at any moment, which the re
 - A delayed reply to an earlier request sent a group of one into a census that could never end. Replies now name their request.
 - Two replicas each went on writing to the other's former holder. One that has no leader now announces itself to every claimant.
 
-The first run on separate machines left all 120 workers at the three old members, with the new ones serving only busy writers. Clients now move with the chance that evens them out.
+A client that learns of new members had no reason to leave its own, so new members served only new or busy clients. It now moves with the chance that evens them out.
+The lab's clients keep to the order that they were given, so the runs above do not show this: their workers stayed at the three old members.
 
 ## Limits
 
