@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
-from ._columns import schema_of
+from ._columns import holds, schema_of
 from ._options import Options
 from ._run import sort_keys, winners
 
@@ -25,7 +25,9 @@ def without_overwritten(
     deciding = schema_of({name: options.columns[name] for name in names})
     rows = pa.concat_tables(file.to_table(schema=deciding) for file in files)
     keys = sort_keys(rows, options.columns, options.sort_by)
-    kept = pc.is_in(_positions(rows.num_rows), winners(keys, rows[options.version] if options.version else None))
+    winning = winners(keys, rows[options.version] if options.version else None).cast(pa.int64())
+    # A position that no winner has is null in the inverse.
+    kept = pc.inverse_permutation(winning, max_index=rows.num_rows - 1).is_valid()
     for file in files:
         whole = []
         for group in file.row_groups:
@@ -38,12 +40,10 @@ def without_overwritten(
             yield file.subset(row_group_ids=whole)
 
 
-def _positions(count: int) -> pa.Array:
-    return pc.indices_nonzero(pa.repeat(True, count))
-
-
 def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
     """A dataset of files can hold rows only as another file."""
     sink = pa.BufferOutputStream()
-    pq.write_table(rows, sink, compression="lz4", write_statistics=False)
+    # Dictionaries are most of the cost of writing, and are needed only to keep the order of categories.
+    coded = any(holds(field.type, pa.types.is_dictionary) for field in rows.schema)
+    pq.write_table(rows, sink, compression="lz4", write_statistics=False, use_dictionary=coded)
     return parquet.make_fragment(sink.getvalue())
