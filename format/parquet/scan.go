@@ -163,27 +163,48 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 		value = value[n:]
 		return int(v)
 	}
+	next := func(leaf *node) (it item, more bool) {
+		level := uvarint()
+		if level == 0 {
+			return it, false
+		}
+		it.definition, it.repetition, value = byte(level-1), value[0], value[1:]
+		if it.definition == leaf.maxDefinition {
+			n := uvarint()
+			it.plain, value = value[:n], value[n:]
+		}
+		return it, true
+	}
 	s.mu.RLock()
 	byID := s.columns[uvarint()]
 	s.mu.RUnlock()
-	columns := map[string]any{}
+	columns := make(map[string]any, len(byID))
 	for len(value) > 0 {
-		c, unread := byID[binary.LittleEndian.Uint64(value)], items{}
+		c := byID[binary.LittleEndian.Uint64(value)]
 		value = value[8:]
+		if c.isLeaf() && c.maxRepetition == 0 {
+			// Most columns have one item in a row, and need no tree to be built.
+			columns[c.Name] = nil
+			for it, more := next(c); more; it, more = next(c) {
+				if it.definition == c.maxDefinition {
+					columns[c.Name] = c.show(it.plain)
+				}
+			}
+			continue
+		}
+		unread := items{}
 		c.walk(func(leaf *node) {
 			if !leaf.isLeaf() {
 				return
 			}
-			for level := uvarint(); level > 0; level = uvarint() {
-				it := item{definition: byte(level - 1), repetition: value[0]}
-				if value = value[1:]; it.definition == leaf.maxDefinition {
-					n := uvarint()
-					it.plain, value = value[:n], value[n:]
-				}
+			for it, more := next(leaf); more; it, more = next(leaf) {
 				unread[leaf] = append(unread[leaf], it)
 			}
 		})
 		columns[c.Name] = unread.field(c)
+	}
+	if len(columns) == len(byID) {
+		return columns, nil
 	}
 	// A value leaves out a column whose levels are all 0. If it cannot be null, that is an empty list or a struct of nulls.
 	for _, c := range byID {
