@@ -27,9 +27,8 @@ func (s *Shard) AllowCut() {
 	}
 }
 
-// mayCut reports whether an entry should leave now. Entries overlap until those in flight hold a full one's work.
-// Then the rest waits in the queue, where what comes later can still get its turn. What counts is the work in flight,
-// not the backlog: a hot table gets only a part of each entry, and one part for each round trip would idle the shard.
+// mayCut reports whether an entry should leave now. Any number of small ones may be in flight. A backlog goes one
+// entry at a time, so that what comes later and deserves a turn has less in front of it.
 func (l *leader) mayCut() bool {
 	waiting := l.waiting()
 	uncommitted := l.replica.Uncommitted()
@@ -41,9 +40,9 @@ func (l *leader) mayCut() bool {
 	if !l.cutAllowed || uncommitted == 0 {
 		return l.cutAllowed
 	}
-	var inFlight batcher.Size
+	all := waiting
 	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
-		inFlight = batcher.Size{Items: inFlight.Items + p.work, Bytes: inFlight.Bytes + len(p.data)}
+		all = batcher.Size{Items: all.Items + p.work, Bytes: all.Bytes + len(p.data)}
 	}
-	return !inFlight.Reaches(entryLimit)
+	return !all.Reaches(entryLimit)
 }
