@@ -35,8 +35,8 @@ func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 	return nil, fmt.Errorf("the format of table %q is %q, and only %q are built in, so it needs your own writers, readers and workers", table.Name, table.Format, names)
 }
 
-// programBytes is about what a worker's code takes, which Go's memory limit does not count.
-const programBytes = 40 << 20
+// programBytes is about what an idle worker takes, mostly in code, which Go's memory limit does not count.
+const programBytes = 72 << 20
 
 // shareMemory divides what a worker's process may use. Its jobs' budget leaves a quarter of the heap for garbage.
 func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
