@@ -3,6 +3,8 @@
 **Decision (stands).** A result is packed once, by the node that its client talks to, and every replica reads it in place.
 A cell's newest runs gather in a slab, outside the tree. Most of them are merged there and never enter it.
 
+[A later entry](apply-and-cache-misses.md) changed when slabs are flushed, replaced the look-ahead, and found that huge pages do gain.
+
 ## The problem
 
 Every replica applies ten ingests for each job, and that was 46 to 49% of the coordinators' CPU in `tamp-lab bench cycle`.
@@ -32,7 +34,7 @@ What was left was waiting for memory: an ingest touches its table, its slab and 
 
 ## What it costs
 
-- Replicas flush slabs at different times, since a listing flushes them. So pages differ between replicas, and nothing logged, stored or compared may depend on where a page ends.
+- Replicas flush slabs at different times, since only a leader plans. So pages differ between replicas, and nothing logged, stored or compared may depend on where a page ends.
   `TestReplicasAgreeWhateverTheyAreAsked` and `TestSlabsChangeNoAnswer` hold that.
 - Each read of a cell has a second form, for the slab.
-- A snapshot flushes up to 8,192 slabs in one step.
+- A drop, or a scan by the planner, flushes up to 8,192 slabs in one step.

@@ -14,8 +14,13 @@ import (
 // is quarantined. A delayed copy must not commit then, since its writer has heard "invalid" and may have
 // ingested the rows again. So the lease remembers such results.
 
-// One lease remembers at most this many.
-const maxRefusedResults = 64
+const (
+	// One lease remembers at most this many.
+	maxRefusedResults = 64
+	// A conflict is remembered under another number, so that a copy hears the same kind of verdict: its writer reads
+	// the cells again after a conflict, and gives up after "invalid".
+	conflictOffset = 1
+)
 
 // refuseForGood returns the answer to a result that is invalid for such a reason.
 func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
@@ -28,16 +33,26 @@ func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome
 			fmt.Sprintf("the lease ended after %d invalid results, and this is another: %s", maxRefusedResults, answer.GetVerdict().GetReason()))
 	}
 	l = c.keepOpen(l)
-	l.refused = append(l.refused, identityOf(req))
+	identity := identityOf(req)
+	if answer.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_CONFLICT {
+		identity += conflictOffset
+	}
+	l.refused = append(l.refused, identity)
 	return answer
 }
 
 // checkRefused comes after every other check, so that a copy hears the first reason while that lasts.
 func (l *lease) checkRefused(req *wire.Result) *wire.Outcome {
-	if len(l.refused) == 0 || !slices.Contains(l.refused, identityOf(req)) {
+	if len(l.refused) == 0 {
 		return nil
 	}
-	return invalid("this result was invalid earlier, and stays so under this lease: begin another ingest")
+	switch identity := identityOf(req); {
+	case slices.Contains(l.refused, identity):
+		return invalid("this result was invalid earlier, and stays so under this lease: begin another ingest")
+	case slices.Contains(l.refused, identity+conflictOffset):
+		return conflict("the cells were not as they were read when this result first came: read them again")
+	}
+	return nil
 }
 
 // identityOf is stored, so how it is made must never change.
