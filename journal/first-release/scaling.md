@@ -114,5 +114,5 @@ From about 1 GiB of state, set Linux's transparent huge pages to `always`; at th
 The last three rows are half of [the curve's](#the-scaling-curve) `cycle` rates, which were measured on a small state with few listings. Add nodes in threes: each three hold the same shards.
 For throughput, give each node of 8 cores three or four shards, which gave 1.4 to 1.7 times the default's rate. With two or more, a slow node can also [hand its shards over](../../docs/architecture.md).
 
-Members and shards are fixed at `tamp init`, so size for the load to come. One table cannot use more than one shard, whose leader works on one core.
+Shards are fixed at `tamp init`, so choose them for the load to come. [Members can be added later](../moving-seats.md). One table cannot use more than one shard, whose leader works on one core.
 To measure your own machines, point the lab at [a running cluster](../../internal/proof/lab/README.md).
