@@ -130,7 +130,8 @@ func (c *cursor) read() (more bool, err error) {
 		return false, fmt.Errorf("it has more than its declared %d rows", file.Rows)
 	}
 	c.lastKey = append(slices.Grow(c.lastKey[:shared], len(key)-shared+keyPadding), key[shared:]...)
-	if c.code = sameAsBase; order != 0 || !c.started {
+	c.code = sameAsBase
+	if order != 0 || !c.started {
 		c.code = codeOf(c.lastKey, shared)
 	}
 	c.started = true

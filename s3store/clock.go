@@ -43,7 +43,8 @@ func (s *Store) Now(ctx context.Context, prefix string) (time.Time, error) {
 	err := s.do(ctx, call{verb: "asking the time with a listing of", path: prefix}, func(ctx context.Context) error {
 		return s.send(ctx, request{method: http.MethodGet, query: query}, func(answer *http.Response) error {
 			var known bool
-			if offset, known = offsetOf(answer); !known {
+			offset, known = offsetOf(answer)
+			if !known {
 				return errors.New("the answer has no date")
 			}
 			return nil

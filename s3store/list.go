@@ -31,7 +31,8 @@ func (s *Store) head(ctx context.Context, c call, asked http.Header) (header htt
 	c.verb = "checking"
 	err = s.do(ctx, c, func(ctx context.Context) error {
 		err := s.send(ctx, request{method: http.MethodHead, path: c.path, header: asked}, func(answer *http.Response) error {
-			if header, size = answer.Header, answer.ContentLength; size < 0 {
+			header, size = answer.Header, answer.ContentLength
+			if size < 0 {
 				return errors.New("the answer gives no size")
 			}
 			return nil

@@ -166,7 +166,8 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 	err = s.do(ctx, call{verb: "finishing", path: u.Path, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
 		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
 		// An earlier copy of this request may have worked, and its answer been lost.
-		if ended = refusalIn(err).Code == noSuchUpload; ended {
+		ended = refusalIn(err).Code == noSuchUpload
+		if ended {
 			return nil
 		}
 		return err

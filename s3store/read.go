@@ -54,7 +54,8 @@ func (r *rangeReader) Read(p []byte) (n int, err error) {
 	}
 	if r.body != nil {
 		// Whatever went wrong with this request, the next will mend or report it.
-		if n, _ = r.readBody(p); n > 0 {
+		n, _ = r.readBody(p)
+		if n > 0 {
 			return n, nil
 		}
 	}

@@ -88,7 +88,8 @@ func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 			if refusalIn(err).Code == noSuchKey {
 				return errAbsent
 			}
-			if byServer = !unsupported(err); !byServer {
+			byServer = !unsupported(err)
+			if !byServer {
 				return nil
 			}
 			return err

@@ -87,7 +87,8 @@ func appendExtended(to, integer []byte, width int) []byte {
 func appendEscaped(key, text []byte) []byte {
 	for {
 		before, after, found := bytes.Cut(text, []byte{0})
-		if key = append(key, before...); !found {
+		key = append(key, before...)
+		if !found {
 			return append(key, 0x00, 0x00)
 		}
 		key, text = append(key, 0x00, 0xff), after

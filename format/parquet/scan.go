@@ -283,11 +283,13 @@ func (n *node) show(plain []byte) any {
 	case footer.Double:
 		return showFloat(v.Double(), 64)
 	case footer.Int32:
-		if integer = int64(v.Int32()); n.unsigned() {
+		integer = int64(v.Int32())
+		if n.unsigned() {
 			return v.Uint32()
 		}
 	case footer.Int64:
-		if integer = v.Int64(); n.unsigned() {
+		integer = v.Int64()
+		if n.unsigned() {
 			return v.Uint64()
 		}
 	case footer.Int96:

@@ -52,7 +52,7 @@ func KeyPrinter(table *tampv1.TableSpec) func(text, key []byte) []byte {
 
 // cut takes one value from the start of a key, and undoes its escaping.
 func (t keyType) cut(key []byte) (value, rest []byte, whole bool) {
-	width := 0
+	var width int
 	switch {
 	case t.physical == "BOOLEAN":
 		width = 1

@@ -62,7 +62,8 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 			return nil, errors.Join(err, rows.Close())
 		}
 		rows = &bloomChecker{Reader: rows, filter: filter, choices: c}
-		if bits = usualBloomBits; t.rows >= minRowsToMeasureBloom {
+		bits = usualBloomBits
+		if t.rows >= minRowsToMeasureBloom {
 			bits = int(min(max((8*t.bloom.Length+t.rows/2)/t.rows, 1), 64))
 		}
 	}
@@ -76,7 +77,8 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 func (c *choices) forOutput() (method compression, bloomBits int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if method = c.compression; method == unknownCompression {
+	method = c.compression
+	if method == unknownCompression {
 		method = snappyCompression
 	}
 	if c.prefixBloom {

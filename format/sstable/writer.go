@@ -58,7 +58,8 @@ func newWriter(file io.Writer, c *codec) *writer {
 	w.data.start(rowsPerRestart)
 	w.index.start(1)
 	var bloomBits int
-	if w.method, bloomBits = c.inputs.forOutput(); bloomBits > 0 {
+	w.method, bloomBits = c.inputs.forOutput()
+	if bloomBits > 0 {
 		w.filter = bloom.FilterPolicy(bloomBits).NewWriter(sstable.TableFilter)
 	}
 	return w
@@ -67,12 +68,14 @@ func newWriter(file io.Writer, c *codec) *writer {
 func (w *writer) Add(row *format.Row) error {
 	var sequence uint64
 	if w.codec.appendOnly {
-		if sequence = firstOfKey; w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
+		sequence = firstOfKey
+		if w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
 			sequence = w.trailer>>8 - 1
 		}
 	}
 	value := row.Value
-	if w.trailer = sequence<<8 | kindSet; row.Deleted {
+	w.trailer = sequence<<8 | kindSet
+	if row.Deleted {
 		w.trailer, value = sequence<<8|kindDelete, nil
 		w.tombstones++
 		w.tombstoneKeyBytes += uint64(len(row.Key))

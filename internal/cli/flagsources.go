@@ -87,7 +87,8 @@ func readFlagsFile(path string, names []string, values map[string]sourcedValue) 
 	}
 	seen := map[string]int{}
 	for i, line := range lineBreak.Split(string(data), -1) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		source := fmt.Sprintf("%s:%d", path, i+1)

@@ -55,7 +55,8 @@ func (g *grid) row(cells ...any) {
 // addCell and endRow are row for a caller that prints millions, since they allocate nothing.
 func addCell[Text string | []byte](g *grid, text Text) {
 	start, width := len(g.text), len(text)
-	if g.text = append(g.text, text...); !isPlain(g.text[start:]) {
+	g.text = append(g.text, text...)
+	if !isPlain(g.text[start:]) {
 		g.text = append(g.text[:start], printable(string(text))...)
 		width = utf8.RuneCount(g.text[start:])
 	}

@@ -273,7 +273,8 @@ func (t *importing) retain(ctx context.Context, conn *connection) error {
 		return err
 	}
 	_, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
-	if t.retains = err == nil; client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
+	t.retains = err == nil
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
 		return nil
 	}
 	return err

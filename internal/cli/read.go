@@ -29,7 +29,8 @@ type filterFlags struct {
 
 func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 	bound := func(key string) []byte {
-		if key = cmp.Or(f.Key, key); key == "" {
+		key = cmp.Or(f.Key, key)
+		if key == "" {
 			return nil
 		}
 		return []byte(key)
@@ -206,7 +207,8 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 
 // count takes the outcome of printing one row, and ends the scan at its limit.
 func (c *scanCmd) count(rows *uint64, err error) error {
-	if *rows++; err == nil && *rows == c.Limit {
+	*rows++
+	if err == nil && *rows == c.Limit {
 		return errEnoughRows
 	}
 	return err

@@ -92,7 +92,8 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 		}
 		copies := map[string]string{}
 		for pair := range slices.Chunk(c.Pairs, 2) {
-			if copies[pair[0]] = pair[1]; fileIn(run, pair[0]) == nil {
+			copies[pair[0]] = pair[1]
+			if fileIn(run, pair[0]) == nil {
 				return fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", pair[0], c.Pairs[0])
 			}
 		}

@@ -25,7 +25,8 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 		found := map[string]int{}
 		var printErr error
 		config := verify.Config{Found: func(f verify.Finding) {
-			if found[f.Kind]++; printErr == nil {
+			found[f.Kind]++
+			if printErr == nil {
 				printErr = c.print(out, f)
 			}
 		}}

@@ -232,7 +232,8 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 			}
 		}
 		v.due, v.left = s.env.Now().Add(min(max(revisitRest, restFactor*s.since(began)), maxRevisitRest)), v.left-1
-		if s.visits[table] = v; v.left == 0 {
+		s.visits[table] = v
+		if v.left == 0 {
 			delete(s.visits, table)
 		}
 	}
@@ -301,7 +302,8 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	s.busy += s.workSince(start)
-	if s.after = after; after != "" {
+	s.after = after
+	if after != "" {
 		return s.workSince(start), nil
 	}
 	s.ended, s.quiet = s.env.Now(), min(s.quiet+1, maxQuietTwice)

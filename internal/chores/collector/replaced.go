@@ -86,7 +86,8 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	if err := r.carryOut(ctx, store, round); err != nil {
 		return 0, err
 	}
-	if r.busy += r.workSince(start); r.cursor != (Cursor{}) {
+	r.busy += r.workSince(start)
+	if r.cursor != (Cursor{}) {
 		return 0, nil
 	}
 	rest := max(heldRest, restFactor*r.busy)

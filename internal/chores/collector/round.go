@@ -38,7 +38,8 @@ func DueRound(tables []*catalog.Garbage, maxFiles int) *Round {
 	for i, table := range slices.Backward(tables) {
 		limit := r.files + (maxFiles-r.files)/(i+1)
 		for due := range table.Due {
-			if r.add(table, due); r.files >= limit {
+			r.add(table, due)
+			if r.files >= limit {
 				break
 			}
 		}
@@ -64,7 +65,8 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 			if table.Table() == after.table && held.Number <= after.number {
 				continue
 			}
-			if r.add(table, held); r.files >= maxFiles {
+			r.add(table, held)
+			if r.files >= maxFiles {
 				return r, Cursor{table.Table(), held.Number}
 			}
 		}
@@ -88,7 +90,8 @@ func (r *Round) Spare(needed func(path string) error) {
 	for i := range r.removals {
 		rm := &r.removals[i]
 		for _, path := range rm.Paths {
-			if rm.kept = needed(path); rm.kept != nil {
+			rm.kept = needed(path)
+			if rm.kept != nil {
 				break
 			}
 		}

@@ -124,7 +124,8 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 			seen := 0
 			more = false
 			for t := range c.RetainingAfter(after) {
-				if more = seen == tablesPerVisit; more {
+				more = seen == tablesPerVisit
+				if more {
 					break
 				}
 				seen, after = seen+1, t.ID()

@@ -285,7 +285,8 @@ func (s *Stamper) write(ctx context.Context, v view) error {
 	if err := s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_WRITTEN, Stamp: named}); err != nil {
 		return err
 	}
-	if s.stampedAt = s.env.Now(); v.stamps.GetTrouble() != "" {
+	s.stampedAt = s.env.Now()
+	if v.stamps.GetTrouble() != "" {
 		s.log.Info("the store is this cluster's own again, and deleting goes on")
 	}
 	var older []string

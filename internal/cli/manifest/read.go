@@ -87,7 +87,8 @@ func Read(from io.Reader, root string, edited bool) ([]*Table, error) {
 	lines.Split(scanLine)
 	var chunk []parsed
 	for size, more := 0, true; more; {
-		if more = lines.Scan(); more {
+		more = lines.Scan()
+		if more {
 			chunk, size = append(chunk, parsed{text: bytes.Clone(lines.Bytes())}), size+len(lines.Bytes())+1
 		}
 		if !more || size >= chunkBytes {
@@ -147,8 +148,10 @@ func (r *reader) addAll(chunk []parsed) error {
 	}
 	parsers.Wait()
 	for _, p := range chunk {
-		if r.number++; p.line != nil && p.err == nil {
-			if p.err = r.verify(p); p.err == nil {
+		r.number++
+		if p.line != nil && p.err == nil {
+			p.err = r.verify(p)
+			if p.err == nil {
 				p.err = r.add(p.line)
 			}
 		}

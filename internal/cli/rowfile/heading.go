@@ -102,7 +102,8 @@ func (o Options) checkRivals(heading headLine, separator rune, below []headLine)
 	column := slices.IndexFunc(names, func(name string) bool { return sameName(name, o.KeyField) })
 	for _, line := range below {
 		for i, cell := range line.cells(separator) {
-			if cell = strings.TrimSpace(cell); i != column && (cell == o.KeyField || cell == strings.TrimSpace(names[column])) {
+			cell = strings.TrimSpace(cell)
+			if i != column && (cell == o.KeyField || cell == strings.TrimSpace(names[column])) {
 				return fmt.Errorf("lines %d and %d both name the column %q; say which is the heading, with --heading-line", heading.number, line.number, o.KeyField)
 			}
 		}

@@ -215,7 +215,8 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 		for _, e := range page {
 			known, skipTo := sift(e)
 			// Some stores list a folder as an empty object.
-			if after = max(e.Path, skipTo); !known && !strings.HasSuffix(e.Path, "/") {
+			after = max(e.Path, skipTo)
+			if !known && !strings.HasSuffix(e.Path, "/") {
 				name, _ := rules.ParsePath(v.Root, e.Path)
 				others[uint64(name.Table)] = append(others[uint64(name.Table)], e.Path)
 			}

@@ -46,7 +46,8 @@ func (f *folders) release(path string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for dir := range above(path) {
-		if f.writers[dir]--; f.writers[dir] == 0 {
+		f.writers[dir]--
+		if f.writers[dir] == 0 {
 			delete(f.writers, dir)
 		}
 	}
