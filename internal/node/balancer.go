@@ -63,5 +63,11 @@ func (h *balancerHost) HandOver(shard uint32, to uint64) {
 	}
 }
 
+// ShedClients implements balance.Env.
+func (h *balancerHost) ShedClients(shed bool) {
+	door := h.member.door
+	door.mailbox.offer(func(time.Duration) { door.door.Shed(shed) })
+}
+
 // MemberName implements balance.Env.
 func (h *balancerHost) MemberName(id uint64) string { return h.member.name(id) }

@@ -5,6 +5,9 @@
 // same picture of the cluster, and the same memory of it. Only the one whose member leads shard 0 decides anything,
 // and when that changes, the next one carries on where it stopped.
 //
+// A member that is still short of CPU once it leads nothing sends its clients to the others, since that is all the load
+// that it has left to give.
+//
 // Nothing here is needed for safety. A decision only asks a leader to hand over, which Raft makes safe at any time,
 // and the leader does so only if its successor is caught up at that moment. Reports may be lost, late or repeated.
 //
@@ -57,6 +60,8 @@ type Env interface {
 	Broadcast(load *wire.Load)
 	// HandOver asks the member's replica of a shard to hand over to another member, if it still leads.
 	HandOver(shard uint32, to uint64)
+	// ShedClients says whether the member's door should send its clients to other members. It is called once a second.
+	ShedClients(shed bool)
 	// MemberName returns a member's name, for the operator.
 	MemberName(member uint64) string
 }
@@ -109,6 +114,7 @@ func (b *Balancer) Tick(now time.Duration) (changed bool) {
 	load.Changes = b.decide(now)
 	b.carryOut(now, load.GetChanges())
 	b.env.Broadcast(load)
+	b.env.ShedClients(!b.paused && b.shedsClients(now, b.id))
 	return true
 }
 

@@ -38,6 +38,7 @@ type machine struct {
 	// capacity is in commands a second, counted as the balancer does.
 	capacity                 float64
 	down, replaying, lagging bool
+	sheds                    bool
 	diskWait                 time.Duration
 }
 
@@ -89,6 +90,8 @@ func (m *machine) HandOver(shard uint32, to uint64) {
 		m.moves++
 	}
 }
+
+func (m *machine) ShedClients(shed bool) { m.sheds = shed }
 
 func (*machine) MemberName(id uint64) string { return fmt.Sprint("n", id) }
 
@@ -224,6 +227,27 @@ func TestASlowMemberShedsLeadersAndGetsThemBackWhenItRecovers(t *testing.T) {
 	slow.capacity = 1e9
 	if c.run(6 * time.Minute); c.leads()[0] < 7 {
 		t.Errorf("after it recovered they lead %v", c.leads())
+	}
+}
+
+func TestAMemberThatIsSlowEvenAsAFollowerShedsItsClients(t *testing.T) {
+	c := newCluster(3, 24, 1)
+	for _, g := range c.groups {
+		g.rate = 10_000
+	}
+	slow := c.machines[1]
+	slow.capacity = 100_000
+	c.run(25 * time.Second)
+	if summary := c.status().GetSummary(); !slow.sheds || c.machines[0].sheds || !strings.Contains(summary, "n2 sends its clients") {
+		t.Fatalf("they lead %v, and the summary is %q", c.leads(), summary)
+	}
+	c.paused = true
+	if c.run(2 * time.Second); slow.sheds {
+		t.Error("it sheds while the balancer is paused")
+	}
+	c.paused, slow.capacity = false, 1e9
+	if c.run(stallMemory + period); slow.sheds {
+		t.Error("it sheds after it has recovered")
 	}
 }
 

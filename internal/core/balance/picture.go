@@ -22,7 +22,7 @@ const (
 // others, for strainedPeriods in a row. The ratio keeps a cluster that is overloaded as a whole from moving leaders
 // to no purpose. A member is at ease well below either line. Between the two its weight stays as it is.
 const (
-	strainedLate, strainedRatio = 8 * time.Millisecond, 2.0
+	strainedLate, strainedRatio = 6 * time.Millisecond, 2.0
 	easyLate, easyRatio         = 3 * time.Millisecond, 1.25
 	strainedPeriods             = 2
 
@@ -48,6 +48,8 @@ type member struct {
 	strained int
 	// It is given no shard before then, since it was short of CPU.
 	restUntil time.Duration
+	// It was short of CPU even while it led nothing, and sends its clients elsewhere until then.
+	shedUntil time.Duration
 	weight    float64
 }
 
@@ -171,10 +173,18 @@ func (p *picture) weigh(now time.Duration, m *member) {
 		m.restUntil = now + stallMemory
 		if leads {
 			m.weight = max(m.weight*weightDecay, minWeight)
+		} else {
+			m.shedUntil = m.restUntil
 		}
 	case late < easyLate || float64(late) < easyRatio*typical:
 		m.weight = min(m.weight+weightGain, 1)
 	}
+}
+
+// shedsClients is false unless some other member is fit to take them.
+func (p *picture) shedsClients(now time.Duration, id uint64) bool {
+	i, known := p.find(id)
+	return known && now < p.members[i].shedUntil && slices.ContainsFunc(p.members, func(m *member) bool { return m.excluded(now) == "" })
 }
 
 // typicalLateness is the lower median of the members other than one, or that one's own if it is alone.

@@ -31,11 +31,11 @@ func (b *Balancer) Status(now time.Duration) *tampv1.BalancerStatus {
 			AgeMs: uint64((now - m.at).Milliseconds()), Shard: m.GetShard(), From: name(m.GetFrom()), To: name(m.GetTo()), Reason: m.GetReason(),
 		})
 	}
-	status.Summary = b.summary(status.GetMembers())
+	status.Summary = b.summary(now, status.GetMembers())
 	return status
 }
 
-func (b *Balancer) summary(members []*tampv1.MemberLoad) string {
+func (b *Balancer) summary(now time.Duration, members []*tampv1.MemberLoad) string {
 	switch {
 	case !b.deciding():
 		return "the member that leads shard 0 decides"
@@ -48,6 +48,8 @@ func (b *Balancer) summary(members []*tampv1.MemberLoad) string {
 	for _, m := range members {
 		switch {
 		case m.GetExcluded() == settling && m.GetLeads() > 0: // As all do just after a start.
+		case b.shedsClients(now, m.GetId()):
+			notes = append(notes, fmt.Sprintf("%s sends its clients to other members, because it %s", m.GetName(), m.GetExcluded()))
 		case m.GetExcluded() != "":
 			notes = append(notes, fmt.Sprintf("%s gets no new shard to lead, because it %s", m.GetName(), m.GetExcluded()))
 		case m.GetWeight() < 1:

@@ -61,6 +61,7 @@ type Door struct {
 	waiting   int
 	answered  []*Session
 	leaving   bool
+	shedding  bool
 	shortage  *wire.Shortage
 
 	workers     map[string]*worker
@@ -205,7 +206,7 @@ func (d *Door) Advance(now time.Duration) (wakeAt time.Duration) {
 		}
 	}
 	d.announceEpochs()
-	elsewhere := len(d.answered) > 0 && !d.Serving(now)
+	elsewhere := len(d.answered) > 0 && (d.shedding || !d.Serving(now))
 	for _, s := range d.answered {
 		if !s.closed {
 			s.deliver(s.outcomes, elsewhere || now < s.stuckUntil)
@@ -224,6 +225,9 @@ func (d *Door) Leave() {
 		d.flag(e.Value.(*Session))
 	}
 }
+
+// Shed says whether to send clients elsewhere because the member is too slow. It stays ready for those that have no other.
+func (d *Door) Shed(shed bool) { d.shedding = shed }
 
 // SetShortage tells the leaders, from now on, what the door's member is short of. Nil means nothing.
 func (d *Door) SetShortage(s *wire.Shortage) { d.shortage = s }

@@ -76,5 +76,13 @@ func (b *balancerHost) HandOver(shard uint32, to uint64) {
 	})
 }
 
+// ShedClients implements balance.Env.
+func (b *balancerHost) ShedClients(shed bool) {
+	if shed {
+		b.reach("the balancer sends clients elsewhere")
+	}
+	b.door.Shed(shed)
+}
+
 // MemberName implements balance.Env.
 func (*balancerHost) MemberName(id uint64) string { return fmt.Sprint("n", id) }
