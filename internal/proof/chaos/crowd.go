@@ -25,7 +25,8 @@ func logSessions() grpc.DialOption {
 	count := func(change int) {
 		mu.Lock()
 		defer mu.Unlock()
-		if open += change; open > most {
+		open += change
+		if open > most {
 			most = open
 			slog.Info("more sessions at once", "sessions", most)
 		}

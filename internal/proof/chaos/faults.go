@@ -143,7 +143,8 @@ func (r *run) breakNodes(ctx context.Context, d *deck) error {
 		}
 		node := nodes[len(blows)]
 		b, err := r.strike(f, victim{r, ctx, d.random, r.cluster.Nodes[node], node})
-		if blows = append(blows, b); len(blows) == minority+1 {
+		blows = append(blows, b)
+		if len(blows) == minority+1 {
 			outageFrom = b.from
 		}
 		if err != nil {

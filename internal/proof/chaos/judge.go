@@ -167,7 +167,8 @@ func (r *report) writeWitnesses(path string) error {
 	}
 	events, n := map[int]string{}, 0
 	err := readHistory(r.History, func(e *check.Event) {
-		if n++; slices.ContainsFunc(r.Details, func(v check.Violation) bool { return slices.Contains(v.Events, n) }) {
+		n++
+		if slices.ContainsFunc(r.Details, func(v check.Violation) bool { return slices.Contains(v.Events, n) }) {
 			events[n] = protojson.MarshalOptions{}.Format(e)
 		}
 	})

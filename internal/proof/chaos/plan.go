@@ -152,7 +152,8 @@ func (p *plan) input(producer int, step uint64) (partition string, window int64,
 		slices.Sort(keys)
 		for _, key := range keys {
 			row := format.Row{Key: fmt.Appendf(nil, "%s/%d/%02d", partition, window, key)}
-			if row.Deleted = !appendOnly(p.tableOf(producer)) && random.IntN(tombstoneEvery) == 0; !row.Deleted {
+			row.Deleted = !appendOnly(p.tableOf(producer)) && random.IntN(tombstoneEvery) == 0
+			if !row.Deleted {
 				row.Value = fmt.Appendf(nil, "%d/%d/%d/%016x", producer, step, i, random.Uint64())
 			}
 			runs[i] = append(runs[i], row)

@@ -47,11 +47,12 @@ const (
 // A sideTable is one such table, and the one goroutine that writes and operates it.
 type sideTable struct {
 	*run
-	kind    string
-	spec    *tampv1.TableSpec
-	random  *rand.Rand
-	id      uint64
-	commits int
+	kind   string
+	spec   *tampv1.TableSpec
+	random *rand.Rand
+	id     uint64
+	// It goes on being written after the load, until it has had the least commits that show what it is for.
+	commits, leastCommits int
 	// step runs once in each rest. Its errors are those of the faults, unless they are findings.
 	step func(*sideTable, context.Context) error
 	rest time.Duration
@@ -66,7 +67,7 @@ type sideTable struct {
 
 func (r *run) planSideTables() {
 	add := func(kind string, rest time.Duration, step func(*sideTable, context.Context) error) *sideTable {
-		t := &sideTable{run: r, kind: kind, step: step, rest: rest, random: r.plan.random(streamSideTables, uint64(len(r.sideTables)), 0)}
+		t := &sideTable{run: r, kind: kind, leastCommits: 1, step: step, rest: rest, random: r.plan.random(streamSideTables, uint64(len(r.sideTables)), 0)}
 		t.spec = &tampv1.TableSpec{
 			Name: r.plan.Name + "-" + kind, Format: r.plan.Name,
 			Policy: &tampv1.Policy{FanIn: 4, TargetFileBytes: 2 << 10, QuietMs: quietMs},
@@ -84,8 +85,9 @@ func (r *run) planSideTables() {
 		parquet.Policy.TargetFileBytes = 32 << 10
 	}
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
-	parts := add(partsTable, 2*often, (*sideTable).writeWide).spec.Policy
-	parts.FullRunBytes, parts.PurgeMs = 24<<10, purgeMs
+	// So many ingests make its cell over twice the full size, and their tombstones then bring on a merge with cuts.
+	parts := add(partsTable, 2*often, (*sideTable).writeWide)
+	parts.leastCommits, parts.spec.Policy.FullRunBytes, parts.spec.Policy.PurgeMs = 20, 24<<10, purgeMs
 	damaged := add(damagedTable, 2*often, (*sideTable).writeDamaged)
 	damaged.originals, damaged.finish = map[string][]byte{}, (*sideTable).mendDamage
 	if r.linesMerger != "" {
@@ -112,7 +114,7 @@ func (t *sideTable) work(ctx, loading context.Context) error {
 		}
 	}
 	// A table that could never be written would show nothing, and so pass.
-	if t.commits == 0 {
+	if t.commits < t.leastCommits {
 		return await(ctx, patience, t.rest, 0, "side table not written", t.stepUntilWritten)
 	}
 	return nil
@@ -132,10 +134,10 @@ func (r *run) finishSideTables(ctx context.Context) error {
 }
 
 func (t *sideTable) stepUntilWritten(ctx context.Context) error {
-	if err := t.step(t, ctx); err != nil || t.commits > 0 {
+	if err := t.step(t, ctx); err != nil || t.commits >= t.leastCommits {
 		return err
 	}
-	return fmt.Errorf("nothing has committed to table %s", t.kind)
+	return fmt.Errorf("only %d ingests have committed to table %s", t.commits, t.kind)
 }
 
 // rows returns sorted rows with distinct keys, out of so many.
@@ -145,7 +147,8 @@ func (t *sideTable) rows(count, keys, valueBytes int) []format.Row {
 	rows := make([]format.Row, count)
 	for i, key := range chosen {
 		rows[i].Key = fmt.Appendf(nil, "%06d", key)
-		if rows[i].Deleted = t.random.IntN(tombstoneEvery) == 0 && valueBytes < largeValueBytes; !rows[i].Deleted {
+		rows[i].Deleted = t.random.IntN(tombstoneEvery) == 0 && valueBytes < largeValueBytes
+		if !rows[i].Deleted {
 			rows[i].Value = t.noise(valueBytes)
 		}
 	}

@@ -3,6 +3,14 @@
 // It shares no code with the coordinator. A history must hold every call that can change a table,
 // from the table's creation on. A call without an answer may have taken effect at any time after it
 // was sent, or never; the checker reports only what no such choice explains.
+//
+// Add only sorts events by token, table and object (record.go). Finish then works in four steps:
+//
+//  1. For each token it works out how long the lease was surely open, and what it may have committed (lease.go,
+//     blocks.go, endings.go). Every answer must fit that.
+//  2. It replays each table's results in order of version, and every listing must match (lineage.go, listing.go, rows.go).
+//  3. It holds each delete, and the last inventory, against the files that were still needed (store.go, converge.go).
+//  4. It times starts, reassignments and commits, allowing for the recorded faults (timing.go, ready.go, past.go).
 package check
 
 import (
@@ -169,7 +177,8 @@ func (c *Checker) violate(promise int, rule string, witnesses []stamp, format st
 }
 
 func (c *Checker) violateBound(promise int, rule string, wait Wait, witnesses []stamp, format string, args ...any) {
-	if c.perPromise[promise]++; c.perPromise[promise] > maxViolationsPerPromise {
+	c.perPromise[promise]++
+	if c.perPromise[promise] > maxViolationsPerPromise {
 		c.report.Omitted++
 		return
 	}

@@ -130,7 +130,8 @@ func (p *replay) applyThrough(known []*lease, version uint64) []*lease {
 // applyShare applies the results of one version. No answer gives their order, but only this one lets them all commit.
 func (p *replay) applyShare(share []*lease) {
 	for _, l := range share {
-		if p.by = l.acknowledged; l.kind == attempt {
+		p.by = l.acknowledged
+		if l.kind == attempt {
 			p.apply(l)
 		}
 	}
@@ -139,7 +140,8 @@ func (p *replay) applyShare(share []*lease) {
 		p.dropSwapped(l)
 	}
 	for _, l := range share {
-		if p.by = l.acknowledged; l.kind != attempt {
+		p.by = l.acknowledged
+		if l.kind != attempt {
 			p.apply(l)
 		}
 	}

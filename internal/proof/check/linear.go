@@ -70,7 +70,8 @@ func extremes(sorted []access) []access {
 				last = sorted[n]
 			}
 		}
-		if kept = append(kept, first); last != first {
+		kept = append(kept, first)
+		if last != first {
 			kept = append(kept, last)
 		}
 		sorted = sorted[n:]

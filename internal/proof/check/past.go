@@ -32,7 +32,8 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 	var bytes uint64
 	for _, a := range in.ingested {
 		p.ingests.add(a.lease.result.first.sent, answerOf(a.lease.acknowledged), nil)
-		if bytes += totalOf(a.files).bytes; bytes >= t.fullRunBytes() {
+		bytes += totalOf(a.files).bytes
+		if bytes >= t.fullRunBytes() {
 			p.dividedFrom = min(p.dividedFrom, a.lease.result.first.sent)
 		}
 	}
@@ -108,7 +109,8 @@ func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 				from = min(from, jump.sent)
 			}
 		}
-		if from = max(from, in.supersededUntil(i, from)); from != never {
+		from = max(from, in.supersededUntil(i, from))
+		if from != never {
 			times.add(from, moment{a.lease.acknowledged, a.lease.acknowledged.received + quiet}, nil)
 		}
 	}

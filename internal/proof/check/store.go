@@ -139,7 +139,8 @@ func (c *Checker) duringStoreLoss(request stamp) bool {
 func (c *Checker) checkRemoval(r removal) {
 	l, made := c.issuer(r.object.path), r.object.file
 	if released := r.object.released; r.object.importer != nil {
-		if l = r.object.importer; released == nil || r.at < released.sent || !l.certain && !l.applied {
+		l = r.object.importer
+		if released == nil || r.at < released.sent || !l.certain && !l.applied {
 			c.violate(11, "imported object deleted", by(r.stamp), "%s was deleted at %v, and no operator had released it", r.object.path, r.at)
 			return
 		}

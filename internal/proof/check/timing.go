@@ -225,14 +225,15 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		c.report.SlowestStart = wait
 	}
 	neighbour := c.failureBeside(l.table, due, bound)
-	if started <= bound {
+	switch {
+	case started <= bound:
 		c.verified("timely " + kind + "s")
 		if neighbour != nil {
 			c.verified("timely " + kind + "s beside a failing table")
 		}
-	} else if idle.received <= bound {
+	case idle.received <= bound:
 		c.verified(kind + "s that waited for a slot")
-	} else {
+	default:
 		if neighbour != nil && promise == 9 {
 			c.violateBound(13, "held up by another table", wait, by(cause, neighbour.stamp), "a job of %v started late while those of %v failed", l.table, neighbour.table)
 		}

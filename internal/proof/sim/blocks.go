@@ -66,7 +66,8 @@ func (w *writer) begin(table string, done func(*tampv1.Lease)) {
 func (w *writer) takeBlock(shard uint32, done func(taken bool)) {
 	b, request := &block{askedAt: w.now}, &tampv1.TakeBlockRequest{Shard: shard, Count: pick[uint32](w.world, 1, 4, 16, 300)}
 	w.call(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: request}}, func(a *tampv1.Answer) {
-		if b.lease = a.GetLease(); b.lease != nil {
+		b.lease = a.GetLease()
+		if b.lease != nil {
 			w.blocks[shard] = b
 		}
 		done(b.lease != nil)

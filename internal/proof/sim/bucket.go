@@ -27,7 +27,8 @@ type bucket struct {
 
 // own returns one of the coordinators' own objects.
 func (b bucket) own(path string) (data []byte, found bool) {
-	if data, found = b.loss().revived[path]; found {
+	data, found = b.loss().revived[path]
+	if found {
 		return data, true
 	}
 	data, found = b.w.store.own[path]

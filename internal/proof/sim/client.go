@@ -125,7 +125,8 @@ func (c *client) call(request *tampv1.Call, done func(*tampv1.Answer)) {
 
 func (c *client) submit(call *call) {
 	c.calls = append(c.calls, call)
-	if c.unsent = append(c.unsent, call.request); len(c.unsent) == 1 {
+	c.unsent = append(c.unsent, call.request)
+	if len(c.unsent) == 1 {
 		c.after(0, func() {
 			if len(c.unsent) > 0 {
 				c.stream.request(c.unsent)

@@ -139,7 +139,8 @@ func startFollower(c *client) {
 			}
 		}, func(answer *check.Read) {
 			if answer != nil {
-				if cursor, runs = update.Cursor, answer.GetRuns(); update.ChangesOnly && since != cursor {
+				cursor, runs = update.Cursor, answer.GetRuns()
+				if update.ChangesOnly && since != cursor {
 					c.reach("changes followed")
 				}
 				c.record(&check.Event{Client: c.name, SentNs: int64(sent), ReceivedNs: int64(c.now), What: &check.Event_Read{Read: answer}})

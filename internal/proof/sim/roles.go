@@ -247,7 +247,8 @@ func startReader(c *client) {
 			h := c.hold(a.GetLease(), func() {})
 			c.list(name)
 			c.after(c.between(0, 5*time.Second), func() {
-				if h.silent = c.oneIn(3); !h.silent {
+				h.silent = c.oneIn(3)
+				if !h.silent {
 					h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
 				}
 			})

@@ -134,7 +134,8 @@ func (w *world) runUntil(end time.Duration) {
 		s, _ := heap.Pop(&w.queue).(*step)
 		w.now = s.at
 		s.in.run(s.do)
-		if w.steps++; w.steps > maxSteps {
+		w.steps++
+		if w.steps > maxSteps {
 			w.fail("the run has taken %d steps, so something is spinning", w.steps)
 		}
 	}
@@ -164,7 +165,8 @@ func (p *process) run(do func()) {
 
 // resume takes the waiting steps in any order, as goroutines that wake together would.
 func (p *process) resume() {
-	if p.pauses--; p.pauses == 0 {
+	p.pauses--
+	if p.pauses == 0 {
 		for _, do := range p.waiting {
 			p.after(p.between(0, 2*ms), do)
 		}
