@@ -2,6 +2,8 @@
 
 **Decision, which stands.** Tamp times elections itself and calls Raft's `Campaign`, so that a seed replays exactly and a deaf leader resigns promptly.
 
+Since then the followers of a known leader [campaign in turn](the-cycle-on-three-machines.md#failover), and only a member with no leader draws its timeout.
+
 Times are simulated: 2 ms round trip, 2 ms syncs, 100 seeds each, from the fault until the next leader can propose.
 
 ## Seeding
