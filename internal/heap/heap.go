@@ -79,8 +79,9 @@ func Tune(minGrowthBytes uint64) (stop func()) {
 }
 
 // leastGrowth spares a quiet process the memory that only a busy one needs to be collected seldom.
+// It at most doubles at each collection, so a short burst does not count as being busy.
 func leastGrowth(allocatedBytes uint64, during time.Duration, whenBusy uint64) uint64 {
-	wanted := float64(allocatedBytes) * quietPeriod.Seconds() / max(during, time.Millisecond).Seconds()
+	wanted := float64(allocatedBytes) * quietPeriod.Seconds() / max(during, quietPeriod/2).Seconds()
 	return min(max(uint64(wanted), quietGrowthBytes), whenBusy)
 }
 

@@ -22,7 +22,7 @@ func TestGrowthSuitsTheHeapsSize(t *testing.T) {
 func TestAQuietProcessGrowsLess(t *testing.T) {
 	const mib = 1 << 20
 	for perSecond, want := range map[uint64]uint64{mib: 32 * mib, 10 * mib: 100 * mib, 500 * mib: CoordinatorGrowthBytes} {
-		if got := leastGrowth(3*perSecond, 3*time.Second, CoordinatorGrowthBytes); got != want {
+		if got := leastGrowth(8*perSecond, 8*time.Second, CoordinatorGrowthBytes); got != want {
 			t.Errorf("at %d MiB a second the heap grows by %d MiB, want %d", perSecond/mib, got/mib, want/mib)
 		}
 	}
