@@ -2,6 +2,7 @@
 
 **Decision (stands).** A node's door and shards take turns in one queue, on as few goroutines as keep up. A round's messages and writes leave together. One rule, in `internal/core/pace`,
 says when commands are forwarded and cut. [Architecture](../docs/architecture.md#rounds-and-pacing) describes it.
+[The cycle on three machines](the-cycle-on-three-machines.md) later took replication out of the queue, and the leader's beat out of a busy node.
 
 ## The problem
 
@@ -34,7 +35,7 @@ A steady stream should wait for a beat of 10 ms. Callers that wait for their ans
 | Relief | Removed. Its signal was the door's pause, which is gone. A slow machine now keeps its shards until there is a balancer. |
 | Notices of commits | Held back. They were half of Raft's messages. |
 | Heartbeats for a follower's read | Removed in a group of three: two packets in place of six |
-| Repeated heartbeats | They stay, without their timers. A starved node now has 24 shards in one queue, so it needs them more. We did not measure without them. |
+| Repeated heartbeats | They stay, without their timers. A starved node now has 24 shards in one queue, so it needs them more. They [still prevent elections](the-cycle-on-three-machines.md#what-we-kept). |
 | The `GOMAXPROCS` governor | It stays, and now goes down to one processor. That starved the network behind a long scan, and could hold a closed loop down, so a busy loop or door takes all processors at once. |
 | Raw socket calls | They stay |
 

@@ -1,0 +1,96 @@
+# The cycle on three machines
+
+**Decision (stands).** Replicas answer frames and syncs on the goroutine that has the news, followers apply in batches, and a busy door's batch is cut with no second wait.
+Peers stay on gRPC, uncompressed, and the log stays in the page cache. This changes the pacing in [Shared rounds](rounds.md). The goal of twice PostgreSQL is not reached with 6,000 writers.
+
+## The problem
+
+On three machines of 8 cores, with the load on two more, `cycle` did 15,700 jobs/s with 6,000 writers and 6,400 with 1,200. PostgreSQL with the `slice` schema did about 22,000 and 6,900.
+Writers wait for their answers, so the rate is a tenth of the writers over one ingest's latency.
+
+These were virtual machines whose traffic goes through software tunnels, with an idle round trip of 2 to 4 ms. Their hosts had other tenants: the same build took from 350 to 490 µs of CPU a job within an hour.
+Unless a figure says otherwise it is one run of 8 s, and **differences under 10% mean nothing**.
+
+## Where an ingest's time goes
+
+A throwaway probe timed each stage in the nodes. The figures are means in ms. The floor is for a round trip of 2.4 ms and a sync of 0.35.
+
+| Stage | 1,200 writers: before | After | 6,000: before | After | Floor |
+| --- | --- | --- | --- | --- | --- |
+| Client to door and back, with the client's own queues | 6.6 | 3.9 | 13.4 | 8.5 | 2.4 |
+| Waiting at the door | 0.5 | 0.5 | 0.7 | 0.9 | 0 |
+| Forwarding to another node, averaged over all ingests | 3.2 | 0.1 | 0.2 | 0.2 | 0 |
+| Waiting at the leader | 0.7 | 0 | 1.2 | 0.1 | 0 |
+| Replicating: the network and its threads | 4.9 | 3.5 | 13.5 | 7.5 | 2.4 |
+| Replicating: a follower's write, with its wait for the sync before | 2.3 | 1.1 | 5.5 | 2.0 | 0.35 |
+| Applying, and back to the door | 0.7 | 0.5 | 3.5 | 2.0 | 0.1 |
+| **An ingest** | **18.9** | **9.6** | **38** | **21** | **5.3** |
+| Jobs/s | 6,400 | 12,500 | 15,700 | 28,500 | 22,600; 113,000 |
+
+"After" includes the work on [the apply](apply-and-cache-misses.md) and [the client](one-round-trip.md) in the same hours. Sending ingests to their leaders sooner was most of the gain with 1,200 writers.
+A skeleton of the design, with no bookkeeping, took 8 ms and 12 to 24 ms on such machines: 13,900, and 25,000 to 49,000 jobs/s.
+
+A sync was never the problem that we took it for. It takes 0.35 ms on an idle machine, and 1 ms under load. With the data in memory the rate was 8% higher.
+
+## What we kept
+
+| Change | Evidence |
+| --- | --- |
+| The receiver and the log's writer give idle replicas a short turn, and flush. A busy door's batch is cut at once. (6fb1a48) | With 1,200 writers, from door to door fell from 8.3 to 6.3 ms, and queued turns from 30,000 a second to 12,600. A lone writer gained a fifth. With 6,000 the rate rose 6%. |
+| A follower applies every 64 KiB, or when a read waits | Against 16 KiB: 396 and 381 µs a job, against 415 |
+| A busy door waits up to 4 ms while its batch is under a quarter of what is in flight (6cb29f7) | With 6,000 writers, a fixed 4 ms took 527 µs a job against 586, and commit p99 was 61 ms against 76, at the same rate. With 1,200 it lost 8%, so the wait follows the load. |
+| Repeated heartbeats | Three nodes and 40,000 writers on two cores had no election in three runs. Without the repeats they had 0, 1 and 17. |
+
+## What did not help
+
+With 6,000 writers unless noted. Only the first was committed; the rest were switches in a throwaway build.
+
+| Trial | With | Without | |
+| --- | --- | --- | --- |
+| The log bypasses the page cache (c60eddc, removed in 84cca64) | 23,700 / 26,000 | 24,800 / 24,800 | Syncs were an eighth quicker, but a restart would read gigabytes from the disk |
+| Plain TCP between peers, written by the flusher | 29,100 / 29,000 | 28,400 | It saved three hand-offs each way, and doubled the frames. With 1,200 writers it lost. |
+| Yielding after a flush, so that the sender runs first | 27,600 | 28,300 | The same |
+| Compressing every stream with S2 | 25,200 / 25,400 | 25,700 / 26,200 | A fifth fewer bytes |
+| Keys of 8 bytes, to see whether bytes are the limit | 27,800 / 28,100 | 25,700 / 26,200 | A third fewer bytes gave 8% |
+| Frames 0.5 to 2 ms apart on links, from clients and to them | 24,300 to 27,100 | 24,500 / 25,900 | Two thirds fewer packets from clients |
+| Reno or CUBIC in place of BBR; delayed acknowledgements | 26,500; 18,900 | 27,700; 18,700 | |
+| 3 or 5 loops; waking one after 50 µs | 25,500 to 31,700 | 28,000 / 28,900 | |
+| A heap that grows by 1.5 GiB between collections | 27,500 / 27,600 | 28,700 / 28,500 | |
+| 4 processors, or 6 of the 8 cores | 23,800; 23,100 | 27,700; 28,700 | |
+| 12 shards | 31,300 | 28,500 | Perhaps real, but 24 are needed to grow |
+
+Committing on the first two durable copies, whichever they are, was already so.
+
+**Wrong guesses.** We blamed, in turn, the syncs, BBR's pacing, the number of packets, their bytes and gRPC's hand-offs. Each shortened its own stage, and the rate stayed.
+
+## What limits it
+
+In every run with 6,000 writers the three coordinators used 11 to 12 cores, and the tunnels and the kernel 5 more. The rate was that over the CPU for a job.
+At that load a ping takes twice its idle time, and each hand-off between threads 0.3 ms. So latency follows CPU long before the cores are full, and the machine that is slowest at the moment collects the queue.
+
+| Share of a coordinator's CPU | |
+| --- | --- |
+| Applying, as leader and as follower | 31% |
+| Sockets and gRPC | 15% |
+| Reading, checking and answering clients' calls, and the door | 13% |
+| Queueing, planning and cutting | 10% |
+| Writing and filling the log, and snapshots | 9% |
+| Go's collector and scheduler | 8% |
+| Decoding peers' frames, and Raft | 7% |
+
+A job costs 350 to 400 µs on the three, where the skeleton takes 140 and PostgreSQL about 220. PostgreSQL is bound by latency with its cores idle, so a slow host costs it less.
+Twice its rate needs about 250 µs. No part is large enough to give that. Not tried: sending to the second follower only every few rounds, and one Raft group for all the shards that share a leader.
+
+## Failover
+
+A silent leader's followers drew timeouts of 325 to 500 ms. A node leads eight shards, so its stall was nearly the longest draw, or a split vote. They now campaign in a fixed order, 50 ms apart (666603c).
+In 100 simulated failures the median fell from 366 to 316 ms, and p90 from 457 to 332. The shortest timeout did not change, so false elections are no likelier.
+
+| Longest stall, ms | Before | After |
+| --- | --- | --- |
+| One machine at 4,300 jobs/s, a node killed | 83 / 91 / 84 | 32 / 51 / 40 |
+| The same, paused | 486 / 482 / 600 | 423 / 383 / 398 |
+| Three machines at 15,900 jobs/s, killed | | 103 |
+| The same, paused | | 403 |
+
+In those last two runs the worst second had a commit p99 of 64 ms. A listing that is under way at a paused node still takes 830 ms.
