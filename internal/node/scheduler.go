@@ -14,6 +14,9 @@ const (
 	helpAfter = 200 * time.Microsecond
 	// A loop that has had no rest for this long asks for all processors. On one, Go would notice the network only every 10 ms.
 	hurryAfter = 15 * time.Millisecond
+	// So does one machine that has had work of its own for this long, such as the scan of a large table. Unlike a
+	// long round, that goes on.
+	hurryForOneAfter = 3 * time.Millisecond
 )
 
 // An event runs with its machine to itself.
@@ -76,6 +79,8 @@ type mailbox struct {
 	queuedAt, ranAt time.Duration
 	// took is the longer of its last two turns, which predicts the next.
 	took, tookLast time.Duration
+	// worked adds up its turns since it last had nothing more to do.
+	worked time.Duration
 }
 
 func (s *scheduler) mailbox(m machine) *mailbox {
@@ -190,9 +195,10 @@ func (s *scheduler) loop(stop <-chan struct{}) {
 	now := s.clock()
 	for busySince := now; ; {
 		if len(s.queue) > 0 {
+			m := s.queue[0]
 			now = s.turn(now)
-			if now-busySince > hurryAfter {
-				busySince = now
+			if now-busySince > hurryAfter || m.worked > hurryForOneAfter {
+				busySince, m.worked = now, 0
 				s.hurry()
 			}
 			select {
@@ -267,6 +273,10 @@ func (s *scheduler) run(m *mailbox, now time.Duration, short bool) time.Duration
 	m.spare, m.scheduled, m.ranAt = events[:0], false, now
 	if !short {
 		m.took, m.tookLast = max(ended-now, m.tookLast), ended-now
+	}
+	m.worked += ended - now
+	if !more {
+		m.worked = 0
 	}
 	if more || m.again {
 		batch{scheduler: s, now: ended}.wake(m)

@@ -2,9 +2,11 @@ package runstore
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -86,4 +88,36 @@ func aroundInSlice(all []Place, s Span, margin int) []Place {
 		}
 	}
 	return slices.Concat(before[max(0, len(before)-margin):], in, after[:min(len(after), margin)])
+}
+
+func TestAFrozenListHasItsSlabsForEveryReaderWhileTheListMovesOn(t *testing.T) {
+	var pool Pool
+	list, last := NewList(), Position(0)
+	ingest := func() Place {
+		last++
+		at, facts := Place{Cell{Window: int64(last % 50)}, last}, &Facts{}
+		record := AppendRecord(nil, at, 1, facts, []File{{Name: "f"}})
+		list.SlabFor(&pool, 1, at.Cell, true).Add(record, last, 1, facts)
+		return at
+	}
+	var want []Place
+	var readers sync.WaitGroup
+	for round := range 20 {
+		for range 70 {
+			want = append(want, ingest())
+		}
+		slices.SortFunc(want, func(a, b Place) int { return cmp.Or(a.Compare(b.Cell), cmp.Compare(a.Position, b.Position)) })
+		frozen, then := list.Frozen(), slices.Clone(want)
+		for range 3 {
+			readers.Go(func() {
+				if !slices.Equal(allPlaces(frozen), then) {
+					t.Errorf("the copy of round %d is wrong", round)
+				}
+			})
+		}
+		if round%3 == 0 {
+			list.FlushAll()
+		}
+	}
+	readers.Wait()
 }
