@@ -29,12 +29,6 @@ const (
 	maxMisses = 256
 	// A claim passes over at most this many tables whose jobs are not for its worker.
 	maxPassed = 1024
-	// Doors steer by an offer's rate, so it must span a few of the turns that they give to each shard.
-	rateMemory = 100 * time.Millisecond
-	// Grants flow if there have been this many within that time.
-	flowingGrants = 8
-	// A format is prompt once no job that was next in turn has waited this long, for as long again.
-	promptWait = 250 * time.Millisecond
 	// An idle shard logs the age clock this often while anything waits for it. A restart of every replica loses at most this.
 	ageLogEveryMs = 60_000
 )
@@ -91,11 +85,9 @@ type format struct {
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
 
-	ready       workload
-	offered     bool    // The last offer had a job for any worker.
-	tentative   int     // Grants that are planned and not yet settled.
-	recent      float64 // Grants, each fading over rateMemory.
-	behindUntil time.Duration
+	ready     workload
+	tentative int // Grants that are planned and not yet settled.
+	offering
 }
 
 type table struct {
@@ -206,43 +198,6 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 
 func (d *Dispatcher) findFormat(name string) (int, bool) {
 	return slices.BinarySearchFunc(d.formats, name, func(f *format, name string) int { return strings.Compare(f.name, name) })
-}
-
-// Offers returns the formats that have a job ready. It also reports whether it has more looking to do, in
-// which case it should be asked again after SetTime.
-func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
-	for _, f := range d.formats {
-		t := d.tableOnOffer(f)
-		f.offered = t != nil
-		if t != nil {
-			offers = append(offers, &wire.Offer{
-				Format: f.name, Jobs: uint32(min(max(1, f.ready.chances()+f.tentative), 1<<30)),
-				Rate: uint32(f.recent / rateMemory.Seconds()), Prompt: d.now >= f.behindUntil,
-				Clock: int64(f.queue.clock + f.offset), Finish: int64(t.finish + f.offset),
-				UsualJob: int64(f.queue.usualTime),
-				Step:     int64(t.weighed(t.expect(t.usualBytes))) / int64(f.queue.Len()),
-			})
-		} else if n := len(f.forCutters); n > 0 {
-			clock := int64(f.queue.clock + f.offset)
-			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(n), NeedsCuts: true, Clock: clock, Finish: clock})
-		}
-	}
-	return offers, d.looking()
-}
-
-// tableOnOffer returns the table whose job would start next, or nil. While grants flow and blocks wait, there is no
-// need to look: that would be done again for the claim, and an offer that proves empty costs only that claim.
-func (d *Dispatcher) tableOnOffer(f *format) *table {
-	if t := f.queue.next(""); t != nil && t.ready.blocks > 0 && f.recent >= flowingGrants {
-		if first := t.turns.front; d.now-first.since > promptWait {
-			f.behindUntil = d.now + promptWait
-		}
-		return t
-	}
-	if c, ok := d.next(f, taker{cuts: true}); ok {
-		return c.table
-	}
-	return nil
 }
 
 // looking reports whether there may be jobs that the dispatcher has not had the time to find.

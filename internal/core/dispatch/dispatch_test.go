@@ -383,3 +383,25 @@ func TestAnOfferIsPromptUnlessAJobHasLatelyWaitedLong(t *testing.T) {
 	expect(2*promptWait, false)
 	expect(2*promptWait+1, true)
 }
+
+func TestOtherDoorsHearOnlyOfJobsThatTheLeadersOwnLeavesWaiting(t *testing.T) {
+	r := newRig(t, nil, "t")
+	expect := func(what string, at time.Duration, want int) {
+		t.Helper()
+		r.SetTime(at)
+		if offers, _ := r.Offers(); len(offers) != 1 || len(r.ForOtherDoors(offers)) != want {
+			t.Fatalf("%s: other doors hear %v of %v", what, r.ForOtherDoors(offers), offers)
+		}
+	}
+	r.ingest("t", 0, ones(10)...)
+	expect("the own door has no workers", 0, 1)
+	r.NoteOwnDoorsClaim(&wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}})
+	expect("it has claimed", ownDoorsStart, 0)
+	expect("the job has waited", ownDoorsStart+1, 1)
+	r.drain()
+	r.SetTime(100 * time.Millisecond)
+	r.ingest("t", 1, ones(10)...)
+	expect("the next job is new", r.now, 0)
+	r.ingest("t", 2, ones(10*maxJobsForOwnDoor)...)
+	expect("there are many", r.now, 1)
+}

@@ -73,8 +73,8 @@ func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 		t.enqueue() // As if it had been idle, so that the next claim gets further.
 	}
 	d.passed = d.passed || len(passed) > 0
-	if ok && d.now-c.since > promptWait {
-		f.behindUntil = d.now + promptWait
+	if ok {
+		f.noteWait(d.now, c.since)
 	}
 	return c, ok
 }

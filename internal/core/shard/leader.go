@@ -37,6 +37,7 @@ type leader struct {
 	renewals []request
 	claims   []request
 	declined declinedClaims
+	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
 	cutAllowed bool
 	// The next entry is logged even if it is empty.
@@ -145,6 +146,9 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 		refusal.Refusal.RetryAfterMs = blockedRetryMs
 		l.answer(r, refusal)
 		return
+	}
+	if r.link.member == l.cfg.Replica.ID {
+		l.dispatcher.NoteOwnDoorsClaim(claim)
 	}
 	l.claims = append(l.claims, r)
 }

@@ -98,10 +98,11 @@ func (l *leader) hasNews() bool {
 // report tells each door its outcomes and the work on offer. It reports whether the search for
 // work should go on.
 func (l *leader) report() (more bool) {
-	var offers []*wire.Offer
+	l.offers = nil
 	if l.dispatcher.Throttle(l.backlog()) == "" {
-		offers, more = l.dispatcher.Offers()
+		l.offers, more = l.dispatcher.Offers()
 	}
+	forOthers := l.dispatcher.ForOtherDoors(l.offers)
 	epoch := uint64(l.catalog.Incarnation())<<32 + l.catalog.Epoch() + 1
 	var bestReach uint32
 	for _, link := range l.doors {
@@ -110,6 +111,10 @@ func (l *leader) report() (more bool) {
 		}
 	}
 	for _, link := range l.doors {
+		offers := forOthers
+		if link.member == l.cfg.Replica.ID {
+			offers = l.offers
+		}
 		if len(link.outcomes) == 0 && link.epoch == epoch && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
 			continue
 		}

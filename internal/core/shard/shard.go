@@ -171,7 +171,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		s.dispatcher.DescribeReady(status)
-		for _, offer := range s.leader.doors[0].offered {
+		for _, offer := range s.leader.offers {
 			if !offer.GetNeedsCuts() {
 				status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())
 			}
