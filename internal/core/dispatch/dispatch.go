@@ -3,14 +3,15 @@
 // It runs only on a shard's leader, and nothing in it is replicated: the catalog checks each decision again. All
 // that it knows can be derived from the catalog, which a new leader does in small steps (scan.go).
 //
-// As entries are applied it notes the cells where a merge may have become possible (cells.go). It looks at them
-// only to make an offer or to serve a free slot, so planning costs the same for each job whatever the size of the
-// table. A slot goes to the table that is furthest behind in its share of time (share.go). There the picker
-// chooses runs (picker.go), and a large merge is divided into jobs (parts.go).
+// As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
+// (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
+// the same for each job whatever the size of the table. A slot goes to the table that is furthest behind in its share
+// of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go).
+// Jobs that fail are retried or split (retries.go), and workers that keep failing back off (failures.go).
 //
 // Invariant: in a merging table that is not being scanned, every merge that the picker would choose is in a cell
-// that is ready, or has a timer for when it will be. So no chance to merge is lost, though a cell that is ready
-// may turn out to have none.
+// that is ready, or has a timer for when it will be. So no chance to merge is lost. A cell that is ready may turn
+// out to have none, and search.go keeps many such cells from delaying a job.
 package dispatch
 
 import (

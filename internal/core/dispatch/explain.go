@@ -167,7 +167,8 @@ func (d *Dispatcher) explainRest(t *table) string {
 			several = true
 		}
 		previous = r
-		if read++; read == maxExplained {
+		read++
+		if read == maxExplained {
 			break
 		}
 	}
