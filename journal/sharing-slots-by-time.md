@@ -30,6 +30,6 @@ since there the live table had run for five minutes first, and all shards read o
 Shards compare clocks without agreeing on one. A claim carries the latest clock among its door's offers, and a shard that is further behind adds the difference to all its tags.
 Doors keep no state for it.
 
-The comparison between shards is skipped for a shard that grants over 5,000 jobs a second, and at a crowded door. There the leader is what is scarce, and [steering](scaling-out.md) matters more.
+The comparison between shards is skipped above 5,000 short jobs a second, and at a crowded door. There the leaders are what is scarce, and [steering](where-claims-go.md) matters more.
 
 Within a table, the deepest cell was to have every other turn. That protects a live cell only once it is deeper than the backfilled ones, so the cell that last filled a block has a turn too.

@@ -393,6 +393,10 @@ func TestOtherDoorsHearOnlyOfJobsThatTheLeadersOwnLeavesWaiting(t *testing.T) {
 			t.Fatalf("%s: other doors hear %v of %v", what, r.ForOtherDoors(offers), offers)
 		}
 	}
+	for window := range int64(3 * busyGrants) {
+		r.ingest("t", -1-window, ones(10)...)
+	}
+	r.drain()
 	r.ingest("t", 0, ones(10)...)
 	expect("the own door has no workers", 0, 1)
 	r.NoteOwnDoorsClaim(&wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}})
@@ -404,4 +408,8 @@ func TestOtherDoorsHearOnlyOfJobsThatTheLeadersOwnLeavesWaiting(t *testing.T) {
 	expect("the next job is new", r.now, 0)
 	r.ingest("t", 2, ones(10*maxJobsForOwnDoor)...)
 	expect("there are many", r.now, 1)
+	r.drain()
+	r.SetTime(ownDoorMemory - 1)
+	r.ingest("t", 3, ones(10)...)
+	expect("the shard is no longer busy", r.now, 1)
 }

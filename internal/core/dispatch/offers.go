@@ -8,8 +8,8 @@ import (
 )
 
 // An offer tells doors that a format has jobs, and they answer with claims for their idle slots. If every door heard of each
-// job, all but one would claim it in vain, and most claims would be such. So while the door of the leader's own node is
-// claiming, the others hear only of jobs that it leaves waiting.
+// job, all but one would claim it in vain, and most claims would be such. So while a shard is busy and the door of its
+// own node is claiming, the others hear only of jobs that it leaves waiting.
 
 const (
 	// Doors steer by an offer's rate, so it must span a few of the turns that they give to each shard.
@@ -19,6 +19,9 @@ const (
 	// A format is prompt once no job that was next in turn has waited this long, for as long again.
 	promptWait = 250 * time.Millisecond
 
+	// A shard is busy from this many grants within rateMemory, which is 200 a second. Below that, the vain claims cost less than the smaller batches
+	// that doors would send without them: see journal/where-claims-go.md.
+	busyGrants = 20
 	// The own door has this long to claim a job, which covers its pacing and the leader's.
 	ownDoorsStart = 15 * time.Millisecond
 	// It counts as claiming for this long after each claim.
@@ -95,7 +98,8 @@ func (d *Dispatcher) ForOtherDoors(offers []*wire.Offer) []*wire.Offer {
 	kept := func(o *wire.Offer) bool {
 		i, _ := d.findFormat(o.GetFormat())
 		f := d.formats[i]
-		return d.now < f.ownDoorClaimsUntil && d.now >= f.sharedUntil && f.ready.chances() <= maxJobsForOwnDoor && !o.GetNeedsCuts()
+		ownDoorKeepsUp := d.now < f.ownDoorClaimsUntil && d.now >= f.sharedUntil && f.ready.chances() <= maxJobsForOwnDoor
+		return f.recent >= busyGrants && ownDoorKeepsUp && !o.GetNeedsCuts()
 	}
 	if !slices.ContainsFunc(offers, kept) {
 		return offers
