@@ -1,7 +1,8 @@
 # An ingest in one round trip, and what the client does about waiting
 
-**Decision.** The Go client begins ingests from blocks of tokens and from what it remembers of tables, which one epoch for each shard keeps current. A busy client spaces its frames
-1 ms apart and commits at the leaders. Waiting writers wait in the client, and a door rations tokens while its leaders are short of CPU. All of it stands.
+**Decision.** The Go client begins ingests from blocks of tokens and from what it remembers of tables, which one epoch for each shard keeps current. A busy client
+commits at the leaders. Waiting writers wait in the client, and a door rations tokens while its leaders are short of CPU. That stands. The 1 ms between frames [was removed](cost-of-a-call.md),
+and the ration [is now a queue](crowds-at-the-door.md).
 
 **Problem.** With one file for each ingest, a job was ten `BeginIngest` calls, ten commits, a poll and a result. Half of the log's commands only handed out a number.
 
