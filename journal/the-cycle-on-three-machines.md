@@ -48,8 +48,8 @@ With 6,000 writers unless noted. Only the first was committed; the rest were swi
 | Trial | With | Without | |
 | --- | --- | --- | --- |
 | The log bypasses the page cache (c60eddc, removed in 84cca64) | 23,700 / 26,000 | 24,800 / 24,800 | Syncs were an eighth quicker, but a restart would read gigabytes from the disk |
-| Plain TCP between peers, written by the flusher | 29,100 / 29,000 | 28,400 | It saved three hand-offs each way, and doubled the frames. With 1,200 writers it lost. |
-| Yielding after a flush, so that the sender runs first | 27,600 | 28,300 | The same |
+| Plain TCP between peers, written by the flusher | 29,100 / 29,000 | 28,400 / 29,100 | It saved three hand-offs each way, and doubled the frames. With 1,200 writers: 11,100 / 12,900 against 12,500. |
+| Yielding after a flush, so that the sender runs first | 27,600 | 28,300 | More frames again |
 | Compressing every stream with S2 | 25,200 / 25,400 | 25,700 / 26,200 | A fifth fewer bytes |
 | Keys of 8 bytes, to see whether bytes are the limit | 27,800 / 28,100 | 25,700 / 26,200 | A third fewer bytes gave 8% |
 | Frames 0.5 to 2 ms apart on links, from clients and to them | 24,300 to 27,100 | 24,500 / 25,900 | Two thirds fewer packets from clients |
@@ -78,7 +78,7 @@ At that load a ping takes twice its idle time, and each hand-off between threads
 | Go's collector and scheduler | 8% |
 | Decoding peers' frames, and Raft | 7% |
 
-A job costs 350 to 400 µs on the three, where the skeleton takes 140 and PostgreSQL about 220. PostgreSQL is bound by latency with its cores idle, so a slow host costs it less.
+A job costs 350 to 400 µs on the three, where the skeleton takes 140. PostgreSQL's three machines use about 240, tunnels included. PostgreSQL is bound by latency with its cores idle, so a slow host costs it less.
 Twice its rate needs about 250 µs. No part is large enough to give that. Not tried: sending to the second follower only every few rounds, and one Raft group for all the shards that share a leader.
 
 ## Failover
