@@ -218,7 +218,9 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 			c.nextNumber = facts.Last + 1
 		}
 		c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
-		d.hintOnce(t, c, hint{position: run.Position, number: facts.First, size: fanIn})
+		if size := smallestSharedBlock(&facts, fanIn); !waitsForNext(of, around[i+1:], facts.First, size) {
+			d.hintOnce(t, c, hint{position: run.Position, number: facts.First, size: size})
+		}
 		// A run that ends inside a later block was keeping that block's other runs waiting.
 		if size := commonBlock(facts.First, facts.Last, fanIn); size > fanIn && (facts.Last+1)%size != 0 {
 			d.hintOnce(t, c, hint{position: run.Position, number: facts.Last, size: fanIn})

@@ -30,6 +30,21 @@ func largestBlockEndingAt(ingests, fanIn uint64) uint64 {
 	return size
 }
 
+// smallestSharedBlock returns the size of the smallest block in which a run starts, and that it does not fill.
+func smallestSharedBlock(run *catalog.Facts, fanIn uint64) uint64 {
+	size := fanIn
+	for run.First%size == 0 && run.Last+1-run.First >= size {
+		size *= fanIn
+	}
+	return size
+}
+
+// waitsForNext reports whether a job holds the first of some runs, and that is in the block of a number. The block can
+// then merge only after that job has ended, which brings it up again.
+func waitsForNext(t *catalog.Table, next []catalog.Run, number, size uint64) bool {
+	return len(next) > 0 && t.Reserved(next[0].Position) && !t.Quarantined(next[0].Position) && next[0].Facts().First/size == number/size
+}
+
 // tiers returns a merge in the smallest complete block around a hint that has one. It also reports whether that
 // is all of a smallest block, which holds up every larger one.
 func (p *picker) tiers(h hint) (runs []seenRun, all bool) {
