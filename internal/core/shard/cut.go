@@ -1,6 +1,17 @@
 package shard
 
-import "github.com/quarrystone/tamp/internal/core/batcher"
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/batcher"
+)
+
+// A leader with a backlog does not wait longer than this for an entry to commit before it cuts the next, unless this
+// many entries' worth is already in flight.
+const (
+	backlogPatience = 5 * time.Millisecond
+	backlogEntries  = 3
+)
 
 // A leader does not choose when to cut an entry. Its driver lets all the shards of a node cut at the same
 // moment, so that their entries share one sync and one frame to each peer. Package pace has the rule.
@@ -28,7 +39,8 @@ func (s *Shard) AllowCut() {
 }
 
 // mayCut reports whether an entry should leave now. Any number of small ones may be in flight. A backlog goes one
-// entry at a time, so that what comes later and deserves a turn has less in front of it.
+// entry at a time, so that what comes later and deserves a turn has less in front of it. But where commits are slow,
+// that would leave the leader idle, and hold a shard to one entry for each round trip: see journal/scaling-to-24.md.
 func (l *leader) mayCut() bool {
 	waiting := l.waiting()
 	uncommitted := l.replica.Uncommitted()
@@ -40,9 +52,14 @@ func (l *leader) mayCut() bool {
 	if !l.cutAllowed || uncommitted == 0 {
 		return l.cutAllowed
 	}
-	all := waiting
+	var inFlight batcher.Size
 	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
-		all = batcher.Size{Items: all.Items + p.work, Bytes: all.Bytes + len(p.data)}
+		inFlight = batcher.Size{Items: inFlight.Items + p.work, Bytes: inFlight.Bytes + len(p.data)}
 	}
-	return !all.Reaches(entryLimit)
+	all := batcher.Size{Items: inFlight.Items + waiting.Items, Bytes: inFlight.Bytes + waiting.Bytes}
+	if !all.Reaches(entryLimit) {
+		return true
+	}
+	idle := l.now-l.clock.readAt >= backlogPatience && !l.replica.HasUnapplied()
+	return idle && !inFlight.Reaches(batcher.Size{Items: backlogEntries * entryLimit.Items, Bytes: backlogEntries * entryLimit.Bytes})
 }

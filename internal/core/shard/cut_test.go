@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestSmallEntriesOverlapAndABacklogGoesOneAtATime(t *testing.T) {
@@ -25,6 +26,29 @@ func TestSmallEntriesOverlapAndABacklogGoesOneAtATime(t *testing.T) {
 		if got := l.Replica().Uncommitted(); got != c.want {
 			t.Errorf("commands in groups of %v: %d entries are in flight, want %d", c.arrivals, got, c.want)
 		}
+	}
+}
+
+func TestABacklogOverlapsAFewEntriesWhileCommitsAreSlow(t *testing.T) {
+	l, _ := newLone(t, 0)
+	for range 2 * backlogEntries * entryLimit.Items {
+		l.send(commitOf(&tampv1.Token{Counter: 1}))
+	}
+	l.Advance(l.now)
+	l.Advance(l.now)
+	if got := l.Replica().Uncommitted(); got != 1 {
+		t.Fatalf("%d entries are in flight before any has had to wait", got)
+	}
+	for range 100 {
+		l.now += backlogPatience
+		l.Advance(l.now)
+	}
+	commands := 0
+	for _, p := range l.leader.proposed {
+		commands += len(p.requests)
+	}
+	if got := commands / entryLimit.Items; got != backlogEntries {
+		t.Errorf("%d commands are in flight, which would fill %d entries", commands, got)
 	}
 }
 
