@@ -39,10 +39,15 @@ func smallestSharedBlock(run *catalog.Facts, fanIn uint64) uint64 {
 	return size
 }
 
-// waitsForNext reports whether a job holds the first of some runs, and that is in the block of a number. The block can
-// then merge only after that job has ended, which brings it up again.
+// waitsForNext reports whether a job holds the first of some runs, and that is in the block of a number and cannot divide it.
+// The block can then merge only after that job has ended, which brings it up again.
 func waitsForNext(t *catalog.Table, next []catalog.Run, number, size uint64) bool {
-	return len(next) > 0 && t.Reserved(next[0].Position) && !t.Quarantined(next[0].Position) && next[0].Facts().First/size == number/size
+	if len(next) == 0 || !t.Reserved(next[0].Position) {
+		return false
+	}
+	run, facts := &next[0], next[0].Facts()
+	mayDivide := t.Quarantined(run.Position) || facts.Full || t.TooLarge(run.Bytes, run.PackedBytes())
+	return !mayDivide && facts.First/size == number/size
 }
 
 // tiers returns a merge in the smallest complete block around a hint that has one. It also reports whether that
