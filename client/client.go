@@ -6,7 +6,14 @@
 // A call keeps trying, on any node, until it has an answer or its context ends. Its error then says which
 // of three things happened: [ErrUnknown], a [*RefusedError] or a [*VerdictError].
 //
-// A message that is given to the client, or got from it, must not be changed afterwards.
+// A message that is given to the client, or got from it, must not be changed afterwards, unless a method says otherwise.
+//
+// # How it works
+//
+// Leases and commits travel in a session, which keeps each call until it is answered, over as many streams and nodes as
+// that takes (session.go, stream.go). Resending is safe, because the cluster gives a token's result one verdict however
+// often it arrives, and a poll that is left behind is declined. Most ingests begin without a call, from blocks of
+// tokens (blocks.go, credit.go). Listings and administration are plain calls, tried on one node after another (retry.go).
 package client
 
 import (

@@ -160,7 +160,8 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		if age%pingInterval == 0 {
 			signal(st.ping)
 		}
-		if doubted, unserved = doubted+tick, unserved+tick; st.served.Swap(false) {
+		doubted, unserved = doubted+tick, unserved+tick
+		if st.served.Swap(false) {
 			unserved = 0
 		}
 		if !st.elsewhere.Load() || len(c.nodes()) == 1 {
