@@ -24,6 +24,23 @@ doors pick successors while leaders pulled shards back, and it was removed with 
 
 The first two were argued, not built.
 
+## Measured
+
+Three machines of 8 cores, at 60% of that cluster's own peak on `cycle` ([the method](scaling-to-24.md#method)), for 54 s. One machine was slowed from the 8th second on. Each line is one run.
+
+| What happened | Slowest start | Leaders moved |
+| --- | --- | --- |
+| It ran for 25 ms in every 50 | 253 ms; 321 ms | 12; 11 |
+| The same, with the balancer paused | 844 ms | 0 |
+| It lost half of its cores | 348 ms | 7 |
+| Eight busy loops ran beside it | 1,571 ms, and under 500 ms from 8 s after they began | 11 |
+| Nothing was slowed, but two tables had a quarter of the load, and others took over every 18 s | 213 ms | 6 |
+
+The target was starts under 1 s within 30 s. The cluster meets that at this load even when paused, if narrowly, since batches grow when a node is slow.
+
+**Clients must move too.** At first a slow member only gave up its leaders. In one run of two, the clients at its door still saw starts of 1.4 to 1.8 s, as late as 34 s in.
+Now a member that is short of CPU while it leads nothing sends its clients elsewhere, and the line for being short is 6 ms, not 8. The table is with both changes.
+
 ## Against flapping
 
 - A move must leave its target below what its source had, by a margin. So with steady loads no move can be undone by another.
