@@ -16,7 +16,7 @@ import (
 type Receiver interface {
 	// Transport returns nil before init. Until then, no other method is called.
 	Transport() *Transport
-	// Deliver must not block.
+	// Deliver may do brief work, and must wait for nothing.
 	Deliver(from uint64, parcel *wire.Parcel)
 	// Donate freezes a shard's state. It returns its place in the log, and a function that writes it as a snapshot file.
 	Donate(ctx context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error)
