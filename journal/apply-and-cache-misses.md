@@ -9,11 +9,11 @@ enter the tree 64 at a time. A coordinator asks Linux for huge pages. This overt
 Every replica applies ten ingests, a grant and a result for each job. `BenchmarkReplay` said 23 µs, and a profile of `tamp-lab bench cycle --writers 6000` said 56 µs on a follower
 and 78 on a leader: 37% of the coordinators' CPU. The benchmark had one shard and entries of 200 commands. A real node has 24 shards, whose entries of about 25 commands
 take turns with everything else on any core. So each entry finds nothing in the caches, and a load that misses them takes about 300 ns on these virtual machines.
-The benchmark now has that shape (05f35de), and then read 33 to 48 µs.
+The benchmark now has that shape (05f35de), and then read 33 to 48 µs on a busy machine.
 
 ## The floor
 
-These are counts from the code, for one job on one replica.
+These are estimates from the code, for one job on one replica.
 
 | What must be touched | Cache lines |
 | --- | --- |
@@ -23,7 +23,7 @@ These are counts from the code, for one job on one replica.
 | The job, verdicts, garbage and a share of a page | 40 |
 
 One after another those 290 lines would take 87 µs, and with 16 in flight about 5. The instructions take about 9 µs: that was the best run of the benchmark with ten tables and 15 cells.
-So the floor of this design is 9 to 14 µs, by how well the two overlap.
+So the floor of this design is about 9 to 14 µs, by how well the two overlap.
 
 ## What was changed
 
@@ -43,10 +43,15 @@ So the floor of this design is 9 to 14 µs, by how well the two overlap.
 
 They were built together, and only those with figures were timed apart.
 
-| `BenchmarkReplay`, 150,000 jobs, side by side on a busy machine | µs a job | Allocations | Logged bytes |
-| --- | --- | --- | --- |
-| 05f35de | 48 / 47 / 44 | 18 | 2,487 |
-| 941ca71 | 31 / 24 / 19 | 10 | 2,379 |
+| A quiet machine, three alternating runs | 05f35de | 3db01e3 |
+| --- | --- | --- |
+| `BenchmarkReplay`, 120,000 jobs, small pages: µs a job | 29 / 27 / 32 | 20 / 21 / 21 |
+| Its allocations and logged bytes for a job | 18; 2,495 | 10; 2,386 |
+| A follower's apply in the profile of `cycle --writers 6000` (16 cores, data in memory): µs a job | 55 / 43 / 50 | 25 / 23 / 25 |
+| A leader's, with the planner's notes and the answers | 72 / 60 / 69 | 39 / 36 / 39 |
+| The apply's share of the coordinators' CPU | 39 / 42 / 42% | 32 / 31 / 30% |
+
+The last three rows include huge pages, and other changes to the commit path landed between the two commits. The older benchmark had each entry's bytes in the cache, which favours it.
 
 A run of a bulk ingest takes 0.6 to 1.2 µs (`BenchmarkBulkIngest`).
 
@@ -68,7 +73,7 @@ Those runs last 6 s and the heap grows throughout. A node whose heap has stopped
 
 ## What is left
 
-The apply is still 28% of the coordinators' CPU, at 33 µs on a follower and 54 on a leader of a busy machine. The profile is flat: reading numbers, prefetching and copying are each 6 to 8% of it.
+A follower's apply is about twice the floor. Its profile is flat: reading numbers, prefetching and copying are each 6 to 8% of it.
 
 | Not done | Why |
 | --- | --- |
