@@ -292,6 +292,17 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s.version++
 			s.list(a, s.ingest())
 		},
+		"a drop explains what an unanswered erasure of more cells would not": func(s *script) {
+			a, l := s.ingest(), s.begin()
+			b := s.file(l, 1)
+			b.Window = 1
+			s.commit(l, committed, b)
+			read := []*tampv1.CellVersion{{Written: 1}, {Window: 1, Written: 2}}
+			erasure := &tampv1.Replacement{TableId: s.id, Incarnation: 1, Cells: &tampv1.Cells{}, Read: read}
+			s.answer(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken(), Replace: erasure}), unanswered)
+			s.dropCells(&tampv1.Cells{MinWindow: new(int64(1))})
+			s.list(a)
+		},
 		"a token lasts as long as its block": func(s *script) {
 			s.begin()
 			l := s.block()

@@ -139,9 +139,19 @@ func (p *replay) assumeSwapped(f *file) bool {
 	if l := certainOf(candidates); l != nil && p.assume(l) {
 		return true
 	}
+	candidates = slices.DeleteFunc(candidates, p.dropsListedFile)
 	// One that added files which were never shown is the least likely.
 	return slices.ContainsFunc(candidates, func(l *lease) bool { return len(l.result.files) == 0 && p.assume(l) }) ||
 		f.cut == nil && slices.ContainsFunc(candidates, p.assume)
+}
+
+// dropsListedFile reports whether a replacement of cells would take away a file of the listing that is being explained.
+func (p *replay) dropsListedFile(l *lease) bool {
+	s := l.result.swap
+	listed := func(f *file) bool { return f.lastRead != nil && f.lastRead.stamp == p.by && s.hasRead(f) }
+	return slices.ContainsFunc(p.table.cellOrder, func(in *cell) bool {
+		return coversCell(s.cells, *in.key) && slices.ContainsFunc(in.files.Items(), listed)
+	})
 }
 
 // checkConflict demands a cause for a conflict. A merge is none, unless it may have left a cell empty.
