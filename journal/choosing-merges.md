@@ -37,7 +37,7 @@ The overwrites ran with `--flush-gap 50ms`, and the old policy's with 25 ms, whi
 
 - Peak runs follow the workers' delay: each flush that arrives while a job waits is one more. The run with 55 met a load average of 140 on 32 cores. At 25 ms, on a machine as busy, uniform overwrites reached 61.
 - Ten single files need three rounds: one rewrite to learn keys, nine cuts, and nine packs. With a core for each slot that would be about 3 times sooner than one job, by arithmetic. Here 16 slots and the store shared 8 cores.
-- Altering, resuming, forcing or dropping a table of a million cells should delay no other table's commit by over 25 ms. Of about 250 commits beside each, the median took under 7 ms, but the slowest took 29 to 130 ms.
+- Altering, resuming, forcing or dropping a table of a million cells should delay no other table's commit by over 25 ms, and [now does not](marks.md#what-another-table-sees). At first, of about 250 commits beside each, the median took under 7 ms, but the slowest took 29 to 130 ms.
   An idle node runs on one processor, and the scan keeps that from the network until the node next looks at its load, up to 100 ms later. With `GOMAXPROCS=4` the slowest took 10 to 44 ms. The leader never changed.
 - A live cell alone has more runs than it had: 21 against 12. The old rule merged a small output with nine fresh runs, and the new one waits for ten outputs.
 

@@ -71,4 +71,5 @@ A context that thousands of goroutines share gets 64 copies of its `Done` channe
 
 A listing must wait until its replica has applied all that is committed. Sixteen commits of 1,000 small runs fitted one entry, which took about 100 ms to apply. An entry now counts runs as it does commands.
 In a trial that cut entries to about that size, the median listing went from 63 to 70 ms to 30 to 36, and its p99 from 184 to 213 ms to 88 to 105. The shipped rule gave 39 and 133 ms on three machines.
-The aim of 25 ms is missed. Such writers keep the shard's core busy on every replica, so only slowing them, or a cheaper apply than 6 µs a run, would reach it.
+The aim of 25 ms is missed. Such writers keep the shard's core busy on every replica, so only slowing them would reach it.
+With [the cheaper apply](apply-and-cache-misses.md), four runs on one busy machine gave medians of 7 to 16 ms and p99s of 36 to 70, at 195,000 to 379,000 files a second.

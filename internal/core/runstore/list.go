@@ -41,14 +41,22 @@ func cutAt(data string, at *Place, key []byte) string {
 		}
 		rest = rest[len(r.s):]
 	}
-	for !sawCell && data != "" {
+	if sawCell {
+		return ""
+	}
+	return skipBefore(data, at)
+}
+
+// skipBefore is cutAt for a cell that is unlikely to have runs there. It decodes each place, and stops as soon as it can.
+func skipBefore(data string, at *Place) string {
+	for data != "" {
 		r := firstRecord(data)
 		if place := r.Place(); !place.before(at) {
-			return data
+			break
 		}
 		data = data[len(r.s):]
 	}
-	return ""
+	return data
 }
 
 // from returns the page's runs at or after a place.
@@ -296,7 +304,10 @@ func (l *List) insert(slabs []slabRuns) {
 		}
 		pieces = pieces[:0]
 		for ; len(slabs) > 0 && (isLast || slabs[0].first.Less(rest.last)); slabs = slabs[1:] {
-			tail := rest.from(slabs[0].first)
+			tail := ""
+			if !isLast {
+				tail = skipBefore(rest.data, &slabs[0].first)
+			}
 			pieces = append(pieces, rest.before(tail), slabs[0].packed)
 			rest.data, l.highestWindow = tail, max(l.highestWindow, slabs[0].first.Window)
 		}
