@@ -63,7 +63,7 @@ func (s *Snapshot) Close() { s.close() }
 // It takes no pin, so its files are safe only for the cluster's delete delay.
 func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*tampv1.Listing, error) {
 	var whole *tampv1.Listing
-	err := c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
+	err := c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		whole = nil
 		return receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
 			if whole == nil {
@@ -87,7 +87,7 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
 	var table *tampv1.Table
 	visited := prefix{seed: maphash.MakeSeed()}
-	return c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
+	return c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		skipped := prefix{seed: visited.seed}
 		err := receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
 			if head := part.GetTable(); table == nil {

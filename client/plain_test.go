@@ -117,6 +117,23 @@ func TestListingLeavesANodeThatFallsSilentPartWay(t *testing.T) {
 	})
 }
 
+func TestListingSoonLeavesASilentNodeForOneThatAnswers(t *testing.T) {
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		must(t, func() (uint64, error) { return c.ClusterID(t.Context()) })
+		cluster.Nodes[0].Silent.Store(true)
+		cluster.Nodes[0].List = func(stream grpc.ServerStreamingServer[tampv1.Listing]) error {
+			<-stream.Context().Done()
+			return errUnavailable
+		}
+		cluster.Nodes[1].List = listing(1, nil, "ab")
+		since := time.Now()
+		if whole, err := c.List(t.Context(), &tampv1.ListFilesRequest{}); err != nil || letters(whole) != "ab" {
+			t.Fatal(whole, err)
+		}
+		took(t, since, 400*time.Millisecond, 500*time.Millisecond)
+	})
+}
+
 func TestSlowReaderKeepsItsListingAndGetsItsOwnErrorBack(t *testing.T) {
 	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		cluster.Nodes[0].List = listing(1, nil, "a", "b", "c")

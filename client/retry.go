@@ -65,7 +65,14 @@ func (t *tries) judge(err error) error {
 }
 
 // retry makes a plain call on one node after another until one answers.
-func (c *Client) retry(ctx context.Context, call try) error {
+func (c *Client) retry(ctx context.Context, call try) error { return c.tryNodes(ctx, call, false) }
+
+// retryListing is retry for a call that changes nothing, and so may leave a silent node sooner.
+func (c *Client) retryListing(ctx context.Context, call try) error {
+	return c.tryNodes(ctx, call, true)
+}
+
+func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 	var trouble error
 	patience := silenceLimit
 	n := c.inUseOr(c.preferred.Load())
@@ -78,7 +85,11 @@ func (c *Client) retry(ctx context.Context, call try) error {
 		} else if err != nil {
 			return err
 		}
-		alive, err := n.guard(named, call, patience, linger)
+		var next *node
+		if hasty && failures == 0 && len(c.nodes()) > 1 {
+			next = c.after(n)
+		}
+		alive, err := n.guard(named, call, patience, linger, next)
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
@@ -113,8 +124,9 @@ func (c *Client) retry(ctx context.Context, call try) error {
 
 // guard makes one try, and ends it if the node falls silent or has no leader. A call that is answered within a
 // ping's interval costs one timer. A slower one has the node's status asked for beside it, which tells a slow
-// call from a dead node. alive is false if the node gave no sign of life in this try.
-func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration) (alive bool, err error) {
+// call from a dead node. alive is false if the node gave no sign of life in this try. A node that has given none
+// is left after listingDoubtLimit, if next is set and answers a ping.
+func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration, next *node) (alive bool, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	var responses, statuses atomic.Int64
@@ -130,12 +142,15 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 			}
 		}()
 		var signs int64
+		nextAnswers := make(chan struct{}, 1)
 		for silent := pingInterval; sleep(ctx, tick); silent += tick {
 			yieldTick()
 			if now := responses.Load() + statuses.Load(); now != signs {
 				signs, silent = now, 0
-			} else if silent >= patience {
+			} else if silent >= patience || signs == 0 && silent >= listingDoubtLimit && len(nextAnswers) > 0 {
 				end(errSilent)
+			} else if next != nil && signs == 0 && silent == listingDoubtLimit-probePatience {
+				go next.ping(ctx, nextAnswers)
 			}
 		}
 	})

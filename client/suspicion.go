@@ -10,6 +10,8 @@ import (
 
 const (
 	doubtLimit = timing.ClientDoubt
+	// A listing's node is first asked for its status after pingInterval, and may take a moment to give it.
+	listingDoubtLimit = pingInterval + 3*tick
 	// The next node has this long to answer a ping.
 	probePatience = 2 * tick
 	// A node that leaves calls waiting this long without a word, and then speaks, is slow.

@@ -37,4 +37,4 @@ marked so that it gives no right. That needed no new stored field, and results c
 | 350 ms if results wait and the next node answers a ping (f48d00f) | On starved nodes, 350 clients moved 690 times in 20 s, where they had not moved at all. Some node is always prompt by chance. |
 | **The same, only if no call has waited 150 ms in silence for 10 s; and 1.5 s after a silence of 400 ms** | 1 move in those 20 s, with the first half of the rule. Later and faster runs had 130 to 1,500 in 40 s, in a few bursts, when a node stalled for longer. |
 
-Calls outside a session, such as listings, still wait 750 ms.
+When a leader was paused, commits stalled for 377 and 423 ms. A listing leaves after 450 ms. Other calls outside a session still wait 750 ms, since a change that is left may have an unknown outcome.
