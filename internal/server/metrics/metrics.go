@@ -189,7 +189,8 @@ func (s sink) histogram(name, help string, h *tampv1.Histogram) {
 	var count uint64
 	atMost := map[float64]uint64{}
 	for i, n := range h.Counts {
-		if count += n; i < len(h.Bounds) {
+		count += n
+		if i < len(h.Bounds) {
 			atMost[h.Bounds[i]] = count
 		}
 	}

@@ -1,4 +1,10 @@
 // Package overview joins the members' own views into one of the cluster. It asks nobody anything.
+//
+// The views were taken at slightly different moments, and some may be missing, so nothing here is linearizable and
+// no quorum is needed. Each shard is described by its latest leader, or else by its most advanced replica. From that
+// picture come the operator's warnings, and the judgement of whether a member may be stopped, which errs towards "no".
+//
+// A History keeps an hour of such pictures, reduced to readings, so that any member can show what happened.
 package overview
 
 import (
@@ -42,7 +48,8 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	c.Moves = c.describeMoves()
 	c.warn()
 	if table != "" {
-		if c.Diagnosis = c.diagnose(table); c.Diagnosis == nil {
+		c.Diagnosis = c.diagnose(table)
+		if c.Diagnosis == nil {
 			return nil, fmt.Errorf("there is no table %q", table)
 		}
 	}
