@@ -30,7 +30,7 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.Command.claim",
 	// A member in these states serves nothing until it has recovered.
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
-	// A replica in the middle of a move serves nothing either.
+	// A replica in the middle of a move serves nothing either. records_test.go freezes these, and the next two.
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// These matter only above level 1.
 	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
