@@ -68,6 +68,9 @@ The replica's fault test cancels and redirects moves at any moment, which the re
 - A delayed reply to an earlier request sent a group of one into a census that could never end. Replies now name their request.
 - Two replicas each went on writing to the other's former holder. One that has no leader now announces itself to every claimant.
 
+`chaos --resize --tls --seed 1357867601` found a deadlock. A member died while another seat of its shard was moving. The handover waited for all three replicas, and the dead member's seat for the handover, so its
+removal never ended. The simulator had missed it, because its dead members return after 9 s. The mover now cancels such a handover, and plans again.
+
 A client that learns of new members had no reason to leave its own, so new members served only new or busy clients. It now moves with the chance that evens them out.
 The lab's clients keep to the order that they were given, so the runs above do not show this: their workers stayed at the three old members.
 

@@ -167,6 +167,32 @@ func TestADeadMemberIsRemovedAndCannotComeBack(t *testing.T) {
 	}
 }
 
+func TestAMemberThatDiesJustAfterAnAddIsRemoved(t *testing.T) {
+	t.Parallel()
+	nodes := servertest.Start(t, 3, 6, 3, nil)
+	c := connectTo(t, client.Config{}, nodes...)
+	stopAndCheck := keepWriting(t, c, c)
+	p, err := c.AddNodes(t.Context(), servertest.StartNode(t).Address)
+	check(t, err)
+	var third *tampv1.Member
+	for third == nil && !p.Settled() {
+		status, err := c.Status(t.Context())
+		check(t, err)
+		p = status.Placement
+		for _, shard := range p.Shards {
+			if i := slices.IndexFunc(shard.Seats, (*tampv1.Seat).IsMoving); i >= 0 {
+				third = p.Member(shard.Seats[(i+1)%3].Holder)
+			}
+		}
+	}
+	if third == nil {
+		third = p.Member(1)
+	}
+	nodes[third.Id-1].Stop()
+	settled(t, c)(c.RemoveNodes(t.Context(), third.Name))
+	stopAndCheck()
+}
+
 func TestALoneReplicaMovesAndItsNewHolderRestarts(t *testing.T) {
 	t.Parallel()
 	first := servertest.Start(t, 1, 2, 1, nil)[0]

@@ -122,6 +122,7 @@ func (r *round) follow(shard uint32, seat *tampv1.Seat) {
 	case r.isRunning(shard, seat):
 		seat.Former = nil
 	case !r.dead[seat.Holder]:
+		r.yieldToDead(shard, seat)
 	case len(r.Shards[shard].Seats) == 1 && !r.Member(seat.Holder).IsLeaving():
 		// It may have the only copy of what it has acknowledged, so only an operator gives it up.
 	case r.mayTake(shard, seat):
@@ -132,6 +133,16 @@ func (r *round) follow(shard uint32, seat *tampv1.Seat) {
 		if seat.Target == 0 && !r.Member(intended).IsLeaving() {
 			seat.Target = intended
 		}
+	}
+}
+
+// yieldToDead cancels a handover that waits for a dead member of its shard, because that member's seat would wait for the handover.
+func (r *round) yieldToDead(shard uint32, seat *tampv1.Seat) {
+	running := slices.IndexFunc(seat.Former, func(member uint64) bool { return r.replica(member, shard, seat).GetLeader() != 0 })
+	if running >= 0 && slices.ContainsFunc(r.Shards[shard].Seats, func(other *tampv1.Seat) bool { return r.dead[other.Holder] }) {
+		assign(seat, seat.Former[running])
+		// The dead member's seat may have been meant for the holder that now stays.
+		plan(r.Placement)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A fleet stands in for the members. A seat's holder runs as soon as it is up, unless the fleet is slow.
+// A fleet stands in for the members. A seat's holder runs as soon as it is up, unless the fleet is slow, or a handover waits for a third member.
 type fleet struct {
 	*testing.T
 	*tampv1.Placement
@@ -23,6 +23,8 @@ type fleet struct {
 	slow, paused bool
 	resources    []*tampv1.Resource
 	moves        int
+	// sitting is the member that last ran each seat.
+	sitting map[[2]uint64]uint64
 }
 
 func newFleet(t *testing.T, members int, shards, replicas uint32) *fleet {
@@ -30,7 +32,7 @@ func newFleet(t *testing.T, members int, shards, replicas uint32) *fleet {
 	for id := range uint64(members) {
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: id + 1, Name: fmt.Sprint("n", id+1)})
 	}
-	return &fleet{T: t, Placement: Initial(genesis), down: map[uint64]bool{}, zones: map[uint64]string{}}
+	return &fleet{T: t, Placement: Initial(genesis), down: map[uint64]bool{}, zones: map[uint64]string{}, sitting: map[[2]uint64]uint64{}}
 }
 
 func (f *fleet) take(next *tampv1.Placement, err error) {
@@ -72,13 +74,23 @@ func (f *fleet) add(zones ...string) {
 
 func (f *fleet) remove(names ...string) { f.take(Remove(f.Placement, names)) }
 
+// runs returns the member that runs a seat now.
+func (f *fleet) runs(shard uint32, seat *tampv1.Seat) uint64 {
+	key := [2]uint64{uint64(shard), seat.Id}
+	short := slices.ContainsFunc(f.Shards[shard].Seats, func(s *tampv1.Seat) bool { return f.down[s.Holder] })
+	if !seat.IsMoving() || !f.slow && !short {
+		f.sitting[key] = seat.Holder
+	}
+	return f.sitting[key]
+}
+
 func (f *fleet) run(rounds int) {
 	for range rounds {
 		var statuses []*tampv1.NodeStatus
 		for _, m := range f.Current() {
 			status := &tampv1.NodeStatus{Id: m.Id, Zone: f.zones[m.Id], Placement: f.Placement, Resources: f.resources}
 			for _, shard := range ShardsOf(f.Placement, m.Id) {
-				if seat := f.SeatOf(shard, m.Id); seat.Holder == m.Id && (!seat.IsMoving() || !f.slow) {
+				if seat := f.SeatOf(shard, m.Id); f.runs(shard, seat) == m.Id {
 					status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: shard, Seat: seat.Id, SeatEpoch: seat.Epoch, Leader: 1})
 				}
 			}
@@ -204,6 +216,22 @@ func TestAMoveToAMemberThatDiesIsCancelledAndLaterRepeated(t *testing.T) {
 	f.down[4] = false
 	if f.settle(); !f.Member(1).IsRemoved() {
 		t.Error(f.Placement)
+	}
+}
+
+// A handover waits for all of its shard's replicas, and a dead member's seat waits for the shard's handover.
+func TestAMemberThatDiesInTheMiddleOfAnothersMoveCanBeRemoved(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		replicas := []uint32{3, 5}[seed%2]
+		f := newFleet(t, int(replicas)+random.IntN(3), 12, replicas)
+		f.add(make([]string, 1+random.IntN(3))...)
+		f.run(1 + random.IntN(6))
+		dead := f.Members[random.IntN(len(f.Members))]
+		f.down[dead.Id] = true
+		f.run(random.IntN(10))
+		f.remove(dead.Name)
+		f.settle()
 	}
 }
 
