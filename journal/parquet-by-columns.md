@@ -59,7 +59,7 @@ Shapes that had not been tuned to (a random text as the key, a time as the first
 - **A running total in the hash of lists,** to save a dependent store, was slower: 292 to 315 µs a batch against 234 to 243.
 - **Pooling readers between jobs** would save about 6% in clearing memory. It was not built: one job's large buffers would stay in use outside every later job's budget.
 - **Byte-stream split** makes a metric's sample 1.58 bytes where we make 1.69, but Spark 4's usual reader lacks it. It is kept and never introduced.
-- **Requests.** 617 MB take 81 reads and 89 requests to write, against 415 before for as much. A third of that would need parts or reads of 16 MiB, and so twice the buffers for each transfer.
+- **Requests,** [since cut](moving-large-files.md). 617 MB take 81 reads and 89 requests to write, against 415 before for as much. A third of that would need parts or reads of 16 MiB, and so twice the buffers for each transfer.
 - **Wrong guess:** that a file's end could be planned. A row group's size is known only after its last column, so groups are a quarter of the target and a file ends at the nearest one.
 
 ## Memory

@@ -42,7 +42,7 @@ other copies 9% and the row digest 5%. Pebble has no store and no digest. Rows t
 
 **Wrong guess.** We expected S2's Snappy encoder to be much faster than the one that Pebble uses. On these blocks both did about 610 MB/s.
 
-**Left.** An output is summed three times: by block, as a file and by part of its upload. Summing the file as it is written, and reusing the parts' buffers, might give a tenth on wide rows, which would still miss.
+**Left,** and [since done](moving-large-files.md). An output is summed three times: by block, as a file and by part of its upload. Summing the file as it is written, and reusing the parts' buffers, might give a tenth on wide rows, which would still miss.
 
 ## Bloom filters
 
