@@ -41,7 +41,8 @@ func main() {
 	signal.Ignore(syscall.SIGPIPE) // So that a scan piped to head still releases its pin.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := command(ctx, os.Args[1:], os.Stdout)
-	if stop(); err != nil && !errors.Is(err, syscall.EPIPE) {
+	stop()
+	if err != nil && !errors.Is(err, syscall.EPIPE) {
 		fmt.Fprintln(os.Stderr, "engine:", err)
 		os.Exit(1)
 	}

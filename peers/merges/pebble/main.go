@@ -38,7 +38,8 @@ func run(ctx context.Context, folder string) error {
 		err := db.Compact(ctx, nil, []byte{255}, false)
 		cpu = ownCPU() - before
 		metrics := db.Metrics()
-		if outputBytes = metrics.Total().TablesSize; err == nil && metrics.Compact.Count != 1 {
+		outputBytes = metrics.Total().TablesSize
+		if err == nil && metrics.Compact.Count != 1 {
 			err = fmt.Errorf("it took %d compactions, so its time is not that of one merge", metrics.Compact.Count)
 		}
 		return err
