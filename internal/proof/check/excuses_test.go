@@ -65,6 +65,17 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.ingest()
 			s.merge(runs[:2]...)
 		}},
+		{"a merge that is given up frees older runs than its part shows", "late job start", func(s *script, excused bool) {
+			s.spec.Policy = &tampv1.Policy{FanIn: 2}
+			a, b, c := s.ingest(), s.ingest(), s.ingest()
+			s.list(a, b, c)
+			s.now -= 2 * s.callTime
+			s.idleBeside(1100 * time.Millisecond)
+			for attempt := range pick[uint32](excused, 5, 4) {
+				s.fail("one", attempt+1, failed, c)
+			}
+			s.merge(a, b)
+		}},
 		{"an ingest brings on the jobs of a table with too many runs", "late job start", func(s *script, excused bool) {
 			s.spec.Policy = &tampv1.Policy{FanIn: 10, MaxBacklogRuns: pick[uint64](excused, 4, 5)}
 			s.merge(s.ingest(), s.ingest())

@@ -39,8 +39,11 @@ func (c *Checker) readySince(l *lease) moment {
 		past.ends.advance(&ready, l.merge.began, nil)
 		past.ends.advance(&ready, granted, func(other *lease) bool { return other.merge == l.merge })
 	case past.isFullBlock(l):
-		// It waits for nothing, unless a merge in parts held its runs and left them as they were.
-		past.ends.advance(&ready, granted, func(other *lease) bool { return other.isPart() && other.inputRuns[0].position <= upTo })
+		// It waits for nothing, unless a merge in parts held its runs and left them as they were. A merge that was
+		// given up may have held older runs than its failing part shows.
+		past.ends.advance(&ready, granted, func(other *lease) bool {
+			return other.isPart() && (other.inputRuns[0].position <= upTo || c.quarantineFrom(other) < granted)
+		})
 	default:
 		// A quiet cell merges only once no job holds any of its runs.
 		inputsCame := ready.at
