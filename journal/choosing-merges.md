@@ -33,13 +33,43 @@ The old policy is 25f8d25, with the scenario copied in. *Rewrite* is bytes merge
 
 The overwrites ran with `--flush-gap 50ms`, and the old policy's with 25 ms, which it kept up with. The ten runs had `--shrink 16`. No job read over 1.5 full runs.
 
+**Measured again,** on a quiet machine of 32 cores with a real disk, after the workers had become faster. The uneven files, the trickle, the deletes, the late row and the live cell were as above.
+
+| Stream | Figure | Aim |
+| --- | --- | --- |
+| Uniform overwrites, a flush every 25 ms; every 50 ms | 5.8 / 1.53 / **46**; 5.8 / 1.52 / 38 | 7 / 1.6 / 45 |
+| Skewed overwrites, likewise | 3.5 / 1.53 / **48**; 3.5 / 1.51 / 41 | 4 / 1.6 / 45 |
+| Ten full runs: on the disk; with the store in memory | **3.6 to 3.8**; 5.4 | 4 |
+| Ten single files, likewise | **1.9**; **2.1 to 2.3** | 2.5 |
+| 100 short jobs beside long ones, in one shard; in two; alone | 4.8 s; 6.0 s; 2.1 s | 10.2 s |
+| A live table beside 40 backfills: peak runs | 43 | 80 |
+
+The runs at 50 ms, the rising keys (10 files; rewrite 1.0) and the one figure of 5.4 are from a shared machine. The ten runs and the ten files have three runs or more, and the rest one each.
+
 **Where it misses.**
 
-- Peak runs follow the workers' delay: each flush that arrives while a job waits is one more. The run with 55 met a load average of 140 on 32 cores. At 25 ms, on a machine as busy, uniform overwrites reached 61.
-- Ten single files need three rounds: one rewrite to learn keys, nine cuts, and nine packs. With a core for each slot that would be about 3 times sooner than one job, by arithmetic. Here 16 slots and the store shared 8 cores.
-- Altering, resuming, forcing or dropping a table of a million cells should delay no other table's commit by over 25 ms, and [now does not](marks.md#what-another-table-sees). At first, of about 250 commits beside each, the median took under 7 ms, but the slowest took 29 to 130 ms.
-  An idle node runs on one processor, and the scan keeps that from the network until the node next looks at its load, up to 100 ms later. With `GOMAXPROCS=4` the slowest took 10 to 44 ms. The leader never changed.
+- Peak runs follow the workers' delay: each flush that arrives while a job runs is one more. At full size, a flush every 25 ms is 1.3 GB a second into one cell.
+- On the disk, both kinds of ten runs write about 850 MB a second in parts, which we take for the disk's limit.
+- Ten single files need three rounds: one rewrite to learn keys, nine cuts, and nine packs. That allows 3.1 at best, and jobs side by side in one worker each took about half as long again as one alone.
+  Guessing cut keys between a file's first and last would spare a round, but real keys are far from even, and a wrong guess costs a third rewrite. It was not built.
 - A live cell alone has more runs than it had: 21 against 12. The old rule merged a small output with nine fresh runs, and the new one waits for ten outputs.
+
+Changing a table of a million cells at first delayed other tables' commits by up to 130 ms. [Cheaper scans](cells-without-jobs.md) brought that to 8 to 35 ms, and [the rest](marks.md) was the `GOMAXPROCS` governor.
+
+## Planted bugs
+
+Each was put into the catalog by itself. The figures count failures among the model test's 60 seeds and the simulator's 200 fixed ones.
+
+| Bug | `TestMergesInPartsKeepEveryRowAndConverge` | `TestSeeds` |
+| --- | --- | --- |
+| A file is left out of its island | 58 | About 49 |
+| A run moves past one that it overlaps | **0** | **0** |
+| A cut may drop tombstones | 24 | About 25 |
+| Tombstones are dropped above an older run | 32 | About 26 |
+| A file that a merge kept is collected | 60 | About 54 |
+| Inputs go although their output has moved and is missing | 35 | **0** |
+
+The second needs a purge that leaves two overlapping runs as they are, which random steps seldom make. `TestAPurgeMovesNoRunPastOneThatItOverlaps` now catches it. A move *into* a run that it overlaps fails the model test.
 
 ## Other designs
 

@@ -62,3 +62,20 @@ What is left is mostly one reading of the block's runs, about 4 µs a job. Remem
 
 There the coordinators are a fifth of the CPU. Each worker woke 50 times a second for three timers, against about 10 jobs, and each waking also wakes Go's monitor thread, which took a quarter of the machine.
 Having the client's two timers tick together raised `commit --worker-processes 600` from 8,300 and 8,500 jobs/s to 13,600 and 14,000 on 8 cores, where the reference did 7,400 and 8,300. A tenth as many looks by the `GOMAXPROCS` governor added nothing.
+
+## Against the reference
+
+a67b29c and 2d83e21 in three alternating runs, on a quiet machine with real syncs. Two scenarios ran at a time, each on 16 cores of its own.
+
+| Scenario | Jobs/s | Files retired a second | The reference: jobs/s | Median ratio; aim |
+| --- | --- | --- | --- | --- |
+| `commit --jobs 200000` | 65,400 to 79,600 | 458,000 to 557,000 | 67,800 to 76,400 | **1.05**; 1.5 |
+| `commit --jobs 60000 --worker-processes 600` | 19,600 to 22,900 | 137,000 to 160,000 | 16,500 to 18,900 | **1.3**; 2.5 |
+| `cycle --tables 1 --writers 6000 --duration 3s` | 15,200 to 15,900 | 137,000 to 143,000 | 5,800 to 6,100 | **2.6**; 4 |
+| `cycle --tables 1 --cells 1 --duration 3s` | 10,600 to 11,300 | 96,000 to 102,000 | 6,400 to 7,200 | **1.6**; 3 |
+
+`hot-table --duration 3s` took 173 to 193 ms against 181 to 196, with the other tables' commit p99 at 15 to 43 ms against 38 to 48.
+
+- In `commit`, 600 slots each wait about 7 ms for a round trip, and 1.5 times needs under 5. The three applies are two fifths of the coordinators' CPU, and planning a twentieth.
+- One table is one leader's loop, about 50 µs a job, of which the apply is two thirds. Four times the reference allows 42.
+- One cell has 1,200 writers that each wait for that loop, and it was no faster without its listings.
