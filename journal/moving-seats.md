@@ -56,6 +56,9 @@ In the last run three members barely keep up, and jobs start up to 1.3 s late wh
 **Power cuts.** A script grew the cluster to nine and shrank it to three, eight times over, with 768 seats moved, under `tamp-lab chaos --cluster A,B,C --crowd --rate 500 --duration 200s`.
 Seven of the machines lost power 35 times in all, with their unsynced writes and markers. The checker found no violation among 1,009,847 acknowledged results. That mode does not check time bounds. The longest stall was 728 ms.
 
+**Faults on one machine.** `tamp-lab chaos --resize --rate 100`, for 3 or 4 minutes with 99 to 127 faults, found no violation in one run each with 3 members, 6 members, 5 replicas and TLS.
+Before their fixes, the first of these seeds showed late starts that came from dispatch, and the last the deadlock below.
+
 **Simulation.** Every fourth seed of the simulator moves seats. 14,000 such seeds made 26,589 handovers, 2,737 recoveries of a moved seat by census and 340 cancelled moves. The few seeds that failed did so through mistakes in the simulator, since fixed.
 Two planted bugs show that the replica's fault test can see this kind of loss: granting a generation twice is caught in 1,942 of 2,000 seeds, and a request that outlives a rollback in 1,923.
 The simulator never moves seats during an upgrade.
