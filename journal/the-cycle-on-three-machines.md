@@ -94,3 +94,41 @@ In 100 simulated failures the median fell from 366 to 316 ms, and p90 from 457 t
 | The same, paused | | 403 |
 
 In those last two runs the worst second had a commit p99 of 64 ms. A listing that is under way at a paused node still takes 830 ms.
+
+## Other conditions
+
+On one machine, before (f2d5659) and after (83974ef) all of that day's changes, in alternating runs of 3 s with 12 clients. Two ran at a time, each on cores of its own.
+
+| `cycle`, thousands of jobs/s | Before | After |
+| --- | --- | --- |
+| 16 cores, 6,000 writers | 18.8 / 20.4 / 19.7 | 23.3 / 20.9 / 25.0 |
+| And `--tls` | 17.4 / 21.6 / 19.7 | 21.8 / 23.2 / 24.0 |
+| And `--zipf 1.6 --tables 700` | 15.0 / 15.0 / 14.2 | 19.0 / 17.8 / 18.2 |
+| And `--sync-delay 4ms` | 14.6 / 16.0 / 15.7 | 18.8 / 16.7 / 18.2 |
+| The same with 1,200 writers | 4.8 / 5.0 / 4.5 | 8.0 / 6.9 / 8.4 |
+| 2 cores, 1,200 writers | 1.0 / 1.8 / 1.7 | 1.8 / 1.7 / 2.1 |
+| Cores that the coordinators use at `--rate 500` | 1.94 / 2.01 / 1.73 | 1.81 / 1.62 / 1.62 |
+| Share of a core in `idle` | 3.8 / 2.9 / 3.4% | 4.1 / 3.5 / 3.5% |
+
+An idle coordinator held 163 MB after five minutes, and after ten. With 8,000 jobs/s on three machines we cut the power of one, and then of all: the labs found every one of 560,000 jobs.
+
+## The design tier is missed
+
+Two labs each ran `scale --scale 0.5`, for 20 million files and 10,000 listings a second in all, at 6e45816 or shortly before. Each row is one run.
+
+| Jobs fed a second | |
+| --- | --- |
+| 20,000, for 100 s | 15,000 were done, and ingests waited for up to 35 s. The 8 GiB disk also filled. |
+| 14,000, for 100 s | It just kept up. Commit p99 was 150 to 780 ms in the 10 s windows. |
+| 8,000, for 30 minutes | Commit p99 was under 100 ms in 89 of 180 windows. The median was 102 and the worst 537. |
+
+- **Slow commits fall in Go's mark phases.** Sampled four times a second, each node marked for 3 to 4 s in every 9, with no idle core, on a live heap of 12 GB and 20 million objects. Fewer objects with pointers would be the cure.
+- **20,000 jobs/s cannot fit in 32 GiB** with the default delete delay. At 8,000 the heap already reached the 13 GiB at which the largest tables' ingests are refused.
+- In most windows some job started 1 to 26 s after its ingest was due. We did not trace that.
+- There were two elections with no fault, each of one shard that had stood still for about a second. The balancer moved a lead 146 times.
+- Further merges were still starting five minutes after the load, so we stopped the labs before their final check.
+
+**An empty node took 38 s to catch up** under that load, against a target of 20, with 7 GB to copy. All 24 copies came from one donor. A recovery copies the longest log that it hears of, and under load that is the last to answer, which is the slowest machine.
+Any member whose log has since reached that position would do. That changes the boot protocol, and was not built. Meanwhile the slowest commit took 3.1 s, in the window of the kill.
+
+**A cold restart** took 9.6 s until every shard had a leader with 4.4 GB of snapshots, and 15.7 s with the 7.3 GB that ten minutes of garbage make. The files were in the page cache. Loading snapshots was 28% of the CPU, and replaying 43%.
