@@ -21,4 +21,7 @@ A new leader had a like problem. It noted every cell of two runs or more, and th
 These are single runs on a shared machine. A cell is at rest if each run is over twice the newer ones, the oldest over four times in a newest-wins table, and nothing is forced or has tombstones. Every rule but the purge trims
 its choice or compares the same weights, so none can choose anything there.
 
+A run at the design tier, in which leaders moved often, still had starts up to 26 s late. We did not trace them, but a scan took one step in each of its shard's turns, and on a busy node those are far apart.
+Every cell there has full runs, so none is at rest. A turn now takes a step of the scan for each 2 ms since the last, up to eight, and a block that the scan finds goes ahead of the search. That run was not repeated.
+
 Looking at the newest ready cell first, as a stack, was the other option. Timers and scans also make cells ready, as fast as they can be looked at, and would bury a new job in it.

@@ -30,6 +30,9 @@ const (
 	maxMisses = 256
 	// A claim passes over at most this many tables whose jobs are not for its worker.
 	maxPassed = 1024
+	// On a busy node a shard's turns are far apart. Scans then take more steps in each, so that a new leader's jobs do not
+	// wait for thousands of turns. A step must take well under this time, or the scan's own work would lengthen the turns.
+	timeForEachStep, maxStepsAtOnce = 2 * time.Millisecond, 8
 	// An idle shard logs the age clock this often while anything waits for it. A restart of every replica loses at most this.
 	ageLogEveryMs = 60_000
 )
@@ -153,7 +156,9 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 		f.recent *= fade
 		f.queue.now = now
 	}
-	d.scanStep()
+	for range min(1+(now-before)/timeForEachStep, maxStepsAtOnce) {
+		d.scanStep()
+	}
 	d.wakeCells()
 	d.searchStep()
 	d.misses = 0 // Claims have looks of their own.

@@ -179,6 +179,9 @@ func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 		}
 		s.lastCell, s.lastNumber, s.lastBytes = run.Cell, run.First, run.Bytes
 	}
+	if slices.ContainsFunc(c.hints, hint.isBlock) {
+		t.noteLatest(c) // It has a job, which must not wait for a search through the cells before it.
+	}
 	if d.needsLook(t, c) {
 		d.makeReady(t, c)
 		if forced := t.Forced(runs[0].Place); beginsCell && (forced || d.quiet(t, c)) && !slices.ContainsFunc(c.hints, hint.isBlock) {

@@ -56,3 +56,19 @@ func TestANewLeaderPassesQuicklyOverCellsAtRest(t *testing.T) {
 		t.Errorf("the leader keeps %d cells", known)
 	}
 }
+
+// Its turns are 10 ms apart, and every cell has full runs that its workers may not merge.
+func TestABusyNewLeaderSoonFindsAJobAmongCellsThatAreNotAtRest(t *testing.T) {
+	const cells = 20_000
+	r := newRig(t, &tampv1.Policy{FullRunBytes: 100}, "t")
+	for window := range int64(cells) {
+		r.ingest("t", window, 100, 100, 100, 100, 100, 100, 100, 100, 100, 1)
+	}
+	r.ingest("t", cells, ones(10)...)
+	r.lead()
+	for began := r.now; r.claimOnce() == nil; r.SetTime(r.now + 10*time.Millisecond) {
+		if r.now-began > 500*time.Millisecond {
+			t.Fatal("the last cell's job has not started")
+		}
+	}
+}
