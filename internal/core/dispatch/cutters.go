@@ -64,16 +64,16 @@ func (d *Dispatcher) giveUpWithoutCutters() {
 	d.waitingForCutters = nil
 }
 
-// noteCutter brings one table back for a cutter's claim, and the next of its cells that may have work.
-func (d *Dispatcher) noteCutter(f *format) {
+// noteCutter brings one table back for a cutter's claim, and the next of its cells that may have work. It returns the table, or nil.
+func (d *Dispatcher) noteCutter(f *format) *table {
 	f.cutterSeen = d.now
 	if len(f.forCutters) == 0 {
-		return
+		return nil
 	}
 	t := f.forCutters[0]
 	f.forCutters, t.listedAside = f.forCutters[1:], false
 	if t.Dropped() {
-		return
+		return nil
 	}
 	t.enqueue()
 	for n, before := 0, t.turns.len; n < maxMisses && len(t.asideCells) > 0 && t.turns.len == before; n++ {
@@ -90,4 +90,5 @@ func (d *Dispatcher) noteCutter(f *format) {
 	if len(t.asideCells) > 0 {
 		t.listForCutters()
 	}
+	return t
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -108,4 +109,29 @@ func TestAWorkersOwnFaultCostsAJobNoAttempt(t *testing.T) {
 	if job := r.start(); len(inputs(job)) != 10 {
 		t.Fatalf("the job is now %v", job)
 	}
+}
+
+// A worker without cuts set the cell aside again before it had ever waited long enough for the one that backs off.
+func TestTheOnlyCutterGetsFullRunsWhileItBacksOffFromTheirTable(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2, FullRunBytes: 100}, "t")
+	claim := func(worker string) *wire.Outcome {
+		r.cuts = worker == "cutter"
+		return r.grant(r.plan(worker))
+	}
+	for window := range int64(2 * failuresInARow) {
+		r.ingest("t", 1+window, 1, 1)
+	}
+	r.pass(headStart)
+	for job := claim("cutter"); job != nil; job = claim("cutter") {
+		r.fail(job, failed, "")
+	}
+	r.ingest("t", 0, 100, 100)
+	for due := r.now + 500*time.Millisecond; r.now < due; r.pass(50 * time.Millisecond) {
+		for claim("plain") != nil { // Its jobs go on, so that the table has had no success.
+		}
+		if job := claim("cutter"); job != nil && inputs(job)[0].GetWindow() == 0 {
+			return
+		}
+	}
+	t.Fatal("the full runs have not started")
 }

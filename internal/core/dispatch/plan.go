@@ -17,6 +17,8 @@ type taker struct {
 	cuts    bool
 	tables  string         // The prefix of its pool, if it is in one.
 	failing *failingWorker // Nil unless it has lately failed.
+	// The table whose work for cutters this claim has brought back. Other workers have had their chance at that.
+	broughtBack *table
 }
 
 // barred returns the kinds of job that the worker may never have.
@@ -55,7 +57,7 @@ func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 		if paused {
 			barred |= isFailing
 		}
-		if !paused || d.longestWait(t, barred) >= headStart {
+		if !paused || t == by.broughtBack || d.longestWait(t, barred) >= headStart {
 			c, ok = d.nextOf(t, barred)
 		}
 		if ok || d.misses >= maxMisses {
@@ -122,7 +124,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		f := d.formats[i]
 		f.lastClaimCuts = by.cuts
 		if by.cuts {
-			d.noteCutter(f)
+			by.broughtBack = d.noteCutter(f)
 		}
 		for c, ok := d.next(f, by); ok; c, ok = d.next(f, by) {
 			if g := d.take(&c, by); g != nil {
