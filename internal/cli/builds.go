@@ -44,11 +44,20 @@ func (c *buildBlockCmd) Run(ctx context.Context, out *console) error {
 		if err := c.setBlocked(ctx, conn, true); err != nil {
 			return err
 		}
-		n, err := cancelAll(ctx, conn, &tampv1.ListJobsRequest{Build: c.Build})
-		if err != nil {
-			return fmt.Errorf("the build is blocked, but may still hold jobs; repeat the command: %w", err)
+		// A running job may fail and be split just as it is cancelled, so look again until none is left.
+		// That ends, since the build gets no new ones.
+		cancelled := 0
+		for {
+			n, _, err := cancelPage(ctx, conn, &tampv1.ListJobsRequest{Build: c.Build})
+			if err != nil {
+				return fmt.Errorf("the build is blocked, but may still hold jobs; repeat the command: %w", err)
+			}
+			if n == 0 {
+				break
+			}
+			cancelled += n
 		}
-		fmt.Fprintf(out.stdout, "Build %s is blocked. Started afresh: %s.\n", printable(c.Build), plural(n, "job"))
+		fmt.Fprintf(out.stdout, "Build %s is blocked. Started afresh: %s.\n", printable(c.Build), plural(cancelled, "job"))
 		return nil
 	})
 }
