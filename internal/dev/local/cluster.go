@@ -56,6 +56,8 @@ type Config struct {
 	NodeArgs func(c *Cluster, node int) []string
 	// StoreArgs and WorkerArgs are further arguments of "tamp store" and "tamp worker".
 	StoreArgs, WorkerArgs []string
+	// Executable is the build of tamp to run. Empty means this process's own.
+	Executable string
 	// Env holds further NAME=VALUE pairs for every child.
 	Env []string
 }

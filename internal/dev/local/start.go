@@ -47,9 +47,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // layOut picks the folders, ports and arguments of the coordinators and the store.
 func (c *Cluster) layOut() (err error) {
-	if c.executable, err = os.Executable(); err != nil {
+	self, err := os.Executable()
+	if err != nil {
 		return err
 	}
+	c.executable = cmp.Or(c.config.Executable, self)
 	dir := c.config.Dir
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "tamp-"); err != nil {

@@ -48,6 +48,8 @@ func (r *run) drillRestore(ctx context.Context) error {
 	restored, err := local.Start(ctx, local.Config{
 		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
 		Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,
+		// A backup from after an upgrade needs the new release, which also opens one from before it.
+		Executable: r.nextRelease,
 	})
 	if err != nil {
 		return found(11, "backup not restored", "%v", err)
