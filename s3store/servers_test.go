@@ -286,17 +286,20 @@ func TestALongRangeTakesOneRequestAndResumesWhereItBreaksOrStalls(t *testing.T) 
 	var requests atomic.Int64
 	var faulty atomic.Bool
 	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		answer := httptest.NewRecorder()
-		http.ServeContent(answer, r, "", time.Time{}, bytes.NewReader(data))
+		// An answer to HEAD has the headers and leaves the reader at the range's start, without copying the object.
+		head, answer, body := r.Clone(r.Context()), httptest.NewRecorder(), bytes.NewReader(data)
+		head.Method = http.MethodHead
+		http.ServeContent(answer, head, "", time.Time{}, body)
 		maps.Copy(w.Header(), answer.Header())
 		w.WriteHeader(answer.Code)
-		n := requests.Add(1)
-		if !faulty.Load() || answer.Body.Len() <= 2<<20 {
-			_, _ = answer.Body.WriteTo(w)
+		n, length := requests.Add(1), answer.Result().ContentLength
+		if !faulty.Load() || length <= 2<<20 {
+			_, _ = io.CopyN(w, body, length)
 			return
 		}
-		_, _ = io.CopyN(w, answer.Body, 2<<20-7)
-		if _ = http.NewResponseController(w).Flush(); n == 3 {
+		_, _ = io.CopyN(w, body, 2<<20-7)
+		_ = http.NewResponseController(w).Flush()
+		if n == 3 {
 			<-r.Context().Done()
 		}
 		panic(http.ErrAbortHandler)
