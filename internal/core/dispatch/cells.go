@@ -28,6 +28,8 @@ type cell struct {
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
 	spaceUntried, quietUntried bool
+	// It has had an ingest since its timer last ended, so the rule of space is to be tried at the next.
+	spaceSoon bool
 	// The picker has met a run that divides it.
 	divided         bool
 	bytesSinceSpace uint64
@@ -158,8 +160,9 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	t := c.table
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
-	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) {
-		c.quietUntried = true
+	trySpace := mayWasteSpace(of)
+	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) || (trySpace && !c.spaceSoon) {
+		c.quietUntried, c.spaceSoon = true, trySpace
 		if tombstones {
 			c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
 		}
@@ -167,7 +170,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	}
 	policy := of.Spec().GetPolicy()
 	c.bytesSinceSpace += bytes
-	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && mayWasteSpace(of) {
+	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && trySpace {
 		c.spaceUntried = true
 		d.makeReady(t, c)
 	}

@@ -366,3 +366,16 @@ func TestAMergeIsGivenUpOnlyOnceNoCutterIsLeft(t *testing.T) {
 	}
 	e.mustHold(10)
 }
+
+// The rule of space was tried only once a cell had grown by a sixteenth of the full size.
+func TestASmallIngestThatTipsACellOverTheRuleOfSpaceStartsAMerge(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FullRunBytes: 1000}, "t")
+	r.ingest("t", 1, 5000)
+	r.ingest("t", 0, 999, 999)
+	early := r.drain()
+	r.ingest("t", 0, 2)
+	r.SetTime(500 * time.Millisecond)
+	if job := r.start(); early != 0 || len(inputs(job)) != 3 {
+		t.Errorf("%d jobs ran early, and then %v", early, job)
+	}
+}

@@ -5,6 +5,9 @@ import "github.com/quarrystone/tamp/internal/core/runstore"
 // A purge that is due, and waits for a job to end, is also tried again after this.
 const retryPurgeMs = 60_000
 
+// Trying the rule of space reads a cell's oldest runs, which is too costly for every ingest. So after a small one it waits this long.
+const spaceDelayMs = 300
+
 // cellTimers orders one table's cells by when they wake. Nearly every timer is for the quiet time after an ingest, and is
 // stopped by a merge long before that. Those are set in rising order, so they go in a list, which costs far less than a heap.
 type cellTimers struct {
@@ -68,6 +71,9 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 	if c.quietUntried {
 		wakesMs = min(wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
 	}
+	if c.spaceSoon {
+		wakesMs = min(wakesMs, d.ageMs()+spaceDelayMs)
+	}
 	switch {
 	case wakesMs == runstore.Never && !t.turns.has(c):
 		d.forget(t, c)
@@ -126,6 +132,7 @@ func (d *Dispatcher) wakeCells() {
 
 func (d *Dispatcher) wake(t *table, c *cell) {
 	d.stopTimer(t, c)
+	c.spaceUntried, c.spaceSoon = c.spaceUntried || c.spaceSoon, false
 	d.makeReady(t, c)
 	if len(c.hints) > 0 {
 		return // It waits for a slot already.
