@@ -1,7 +1,7 @@
 # The seventh audit
 
 **Outcome, which stands.** At a87e4b1, no run broke a promise about data, and no run on real processes broke any. **One of 100,000 fresh seeds failed**, on what reads as a gap in the checker.
-Two seeds of earlier commits found a small miss of promise 14, which is not fixed. See [what is open](#what-is-open).
+Two seeds of earlier commits found a small miss of promise 14, which was fixed later. [What it left open](#what-is-open) was closed by [the next audit](audit-of-a-growing-cluster.md).
 
 A model that wrote none of the coordinator, the clients or the formats made it. It is no person's review. That model did write the checker's new rules, the simulator's and chaos's
 new loads, and the seam through which chores get their clock. [The earlier audits](audit.md) had recorders of their own; this one uses [chaos's](../internal/proof/chaos/README.md).
@@ -40,7 +40,7 @@ new loads, and the seam through which chores get their clock. [The earlier audit
 
 ## What is open
 
-Replay a seed at its commit with `go test ./internal/proof/sim -run TestSeeds -v -seeds N -steps`.
+Nothing, now. The planner tidies such a lone run, seed 10002299 was the checker's error, and the checker's time is linear again. Replay a seed at its commit with `go test ./internal/proof/sim -run TestSeeds -v -seeds N -steps`.
 
 | Seeds | What happens |
 | --- | --- |
@@ -68,7 +68,7 @@ The auditor made these changes itself, so nobody else has checked them, except w
 Separate machines had these faults in 200 s: a power loss of one coordinator; the same, silently; a cut from its peers; a one-way cut; a disk of 20 operations a second;
 a power loss of the store; one of every coordinator; and one that came back with an empty disk. No clock jumped, and no machine was destroyed.
 
-[Testing](../internal/proof/README.md#figures) has the figures for a87e4b1, the last commit audited. These are all the rounds. Each had fresh seeds.
+These are all the rounds. Each had fresh seeds.
 
 | Commit | Seeds | Failed | Chaos on 8 cores, six runs | Separate machines, 3 and 5 replicas |
 | --- | --- | --- | --- | --- |
@@ -86,8 +86,8 @@ half a surrogate pair, a renamed Parquet column, and an override from a stale di
 
 ## A second reading of the changed checks
 
-A model that had written none of them read those changes, and ran nothing. It found the cold start's, the stall's and the incomplete backups' as strict as before. These are weaker than the promises, and are still to be tightened,
-so a clean run says less about them than it should. None concerns acknowledged data.
+A model that had written none of them read those changes, and ran nothing. It found the cold start's, the stall's and the incomplete backups' as strict as before. These were weaker than the promises, and [have since been tightened](audit-of-a-growing-cluster.md#making-the-checks-as-strict-as-the-promises).
+So this audit's clean runs say less about them than they should. None concerns acknowledged data.
 
 | Check | How it is too loose |
 | --- | --- |
@@ -98,4 +98,4 @@ so a clean run says less about them than it should. None concerns acknowledged d
 | Settling | It allows five more minutes without checking that slots are busy, and adds two slots. |
 | Garbage | It excuses exported tables' backups, and objects that were once deleted before an override. Promise 11 has neither exception. |
 
-Promise 9 itself now excuses the backoff of a *table* that keeps failing. So a sound job in such a table has lost its bound, which is the price of not delaying the other tables.
+Promise 9 itself then excused the backoff of a *table* that keeps failing. It has its first wording again.
