@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -32,7 +33,7 @@ func startOperator(c *client) {
 func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.Outcome)) {
 	sent := o.now
 	o.record(&check.Event{Client: o.name, SentNs: int64(sent), What: &check.Event_Admin{Admin: record}})
-	command(o.process, pick(o.world, o.nodes...).server, cmd, func(outcome *wire.Outcome) {
+	command(o.process, o.anyMember().server, cmd, func(outcome *wire.Outcome) {
 		if outcome == nil {
 			o.ask(record, cmd, done)
 			return
@@ -41,6 +42,11 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 		o.record(&check.Event{Client: o.name, SentNs: int64(sent), ReceivedNs: int64(o.now), What: &check.Event_Admin{Admin: answered}})
 		done(outcome)
 	})
+}
+
+// anyMember leaves out those that have left, as a client does. Each call to one would cost a whole wait.
+func (o *operator) anyMember() *node {
+	return pick(o.world, slices.DeleteFunc(slices.Clone(o.nodes), func(n *node) bool { return placement.HasLeft(o.placement, n.id) })...)
 }
 
 func (o *operator) create(spec *tampv1.TableSpec) {
