@@ -109,7 +109,8 @@ func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 				from = min(from, jump.sent)
 			}
 		}
-		from = max(from, in.supersededUntil(i, from))
+		// An own planner's job may merge the newest run into an older one's place, which leaves this one the newest.
+		from = max(from, min(in.supersededUntil(i, from), cmp.Or(t.name.submitted[in.key], never)))
 		if from != never {
 			times.add(from, moment{a.lease.acknowledged, a.lease.acknowledged.received + quiet}, nil)
 		}
