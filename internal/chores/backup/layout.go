@@ -259,7 +259,8 @@ func (v *Vault) Delete(ctx context.Context, in Info) error {
 
 // expire removes a backup, and reports whether it is gone. It leaves one that is claimed.
 // It unmarks and then looks for a claim, and claim does the reverse, so at most one of the two succeeds.
-func (v *Vault) expire(ctx context.Context, in Info) (gone bool, err error) {
+// checkStore must pass after that look, since a store that was rolled back meanwhile would hide a claim.
+func (v *Vault) expire(ctx context.Context, in Info, checkStore func(context.Context) error) (gone bool, err error) {
 	if in.Claimed() {
 		return false, nil
 	}
@@ -267,6 +268,9 @@ func (v *Vault) expire(ctx context.Context, in Info) (gone bool, err error) {
 		return false, err
 	}
 	if in, err = v.Find(ctx, in.ID); err != nil || in.Claimed() {
+		return false, err
+	}
+	if err := checkStore(ctx); err != nil {
 		return false, err
 	}
 	return true, v.delete(ctx, in.paths...)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -46,10 +47,22 @@ func TestAClaimThatComesAfterAnExpirysListingKeepsTheBackup(t *testing.T) {
 	if err := v.ClaimForExport(t.Context(), id); err != nil {
 		t.Fatal(err)
 	}
-	if gone, err := v.expire(t.Context(), listed); gone || err != nil {
+	if gone, err := v.expire(t.Context(), listed, OwnStore{}.Check); gone || err != nil {
 		t.Errorf("the expiry gave %t, %v", gone, err)
 	}
 	if in, err := v.Find(t.Context(), id); err != nil || !in.hasParts() || !in.Exported {
+		t.Errorf("the store has %+v, %v", in, err)
+	}
+}
+
+func TestAStoreThatIsRolledBackDuringAnExpiryLosesNoPart(t *testing.T) {
+	id := ID{Cluster: 7, Number: 1}
+	v, _ := vaultWith(t, id)
+	rolledBack := errors.New("the last stamp is missing")
+	if gone, err := v.expire(t.Context(), Info{ID: id}, func(context.Context) error { return rolledBack }); gone || !errors.Is(err, rolledBack) {
+		t.Errorf("the expiry gave %t, %v", gone, err)
+	}
+	if in, err := v.Find(t.Context(), id); err != nil || !in.hasParts() {
 		t.Errorf("the store has %+v, %v", in, err)
 	}
 }

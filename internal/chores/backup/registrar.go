@@ -194,7 +194,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 	// back by an operator. It stays, and Claims keeps its files.
 	for _, in := range stored {
 		if _, unregistered := byID[in.ID]; unregistered && r.ended(v, in.ID) && !in.Complete() {
-			_, expireErr := vault.expire(ctx, in)
+			_, expireErr := vault.expire(ctx, in, r.stamper.Check)
 			err = errors.Join(err, expireErr)
 		}
 	}
@@ -212,7 +212,7 @@ func (r *registrar) ended(v view, id ID) bool {
 // remove ends a hold only once its backup is gone. No cluster deletes another's backup.
 func (r *registrar) remove(ctx context.Context, vault *Vault, in Info, own bool) error {
 	if own {
-		if gone, err := vault.expire(ctx, in); err != nil || !gone {
+		if gone, err := vault.expire(ctx, in, r.stamper.Check); err != nil || !gone {
 			return err
 		}
 	}
