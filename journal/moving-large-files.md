@@ -78,3 +78,24 @@ With 40 MiB set aside for the program, eight Parquet jobs of 30 to 70 MB reached
 
 [The earlier cuts](real-files.md#power-cuts) were repeated on the present store, with objects of up to 17 MiB. Three came on a disk that the writers had filled, and three under load with room to spare.
 Of 893,000 acknowledged writes to 793,000 keys, none was lost, and no object was torn. The longest start after a cut took 7.5 s.
+
+## Small files, and another store
+
+`burst --jobs 10000` at a67b29c, alternating with the reference on 16 cores of a quiet virtual machine:
+
+| | Jobs/s until the garbage is gone | Files retired a second | Workers' ms a job |
+| --- | --- | --- | --- |
+| The reference, 2d83e21 | 336 / 333 / 408 | 3,025 / 2,998 / 3,669 | 6.0 / 5.2 / 4.4 |
+| Tamp | 889 / 862 / 962 | 8,005 / 7,754 / 8,654 | 2.8 / 2.7 / 2.4 |
+
+That is 2.6, 2.6 and 2.4 times, so **three times is still missed.** Two seconds of the eleven come after the last commit, and half of that is the delete delay. Until then the cores are nearly full, and no part of a profile stands out.
+At `--jobs 3000 --rate 500`, on 12 cores of a shared machine, commit p99 was 40 and 54 ms while deleting, and 28 and 37 ms with no deletes.
+
+MinIO, with its folder in memory and on the same 12 cores, shows what is left without `tamp store`. These are three alternating runs, with 2,500 jobs on 400 tables, and one job of ten 20 MB sstables that includes its reading back:
+
+| | Jobs/s until the garbage is gone | Workers' ms a small job | The large job's CPU, s | Its time, s |
+| --- | --- | --- | --- | --- |
+| The first release | 193 / 199 / 189 | 10.2 / 9.5 / 10.5 | 2.28 / 2.20 / 2.40 | 2.37 / 2.31 / 2.55 |
+| Tamp | 237 / 231 / 220 | 6.9 / 6.8 / 7.1 | 1.65 / 1.64 / 1.42 | 1.84 / 1.83 / 1.63 |
+
+So on another server small jobs gain 1.2 times, since the store's front and journal are most of the 2.6, and workers save about 30% of their CPU on small and on large jobs.
