@@ -20,8 +20,12 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
 | [Shared rounds](rounds.md) | How do many shards share syncs and frames, and when does a batch leave? |
+| [The cycle on three machines](the-cycle-on-three-machines.md) | Where does an ingest's time go, and what keeps Tamp from twice PostgreSQL's rate? |
+| [The apply and cache misses](apply-and-cache-misses.md) | Why was the apply slower in a busy node than in its benchmark? |
+| [Where claims go](where-claims-go.md) | Which shard does a door ask for a job, when leaders are scarce? |
 | [Default shards](default-shards.md) | How many shards does a new cluster get? |
 | [Scaling out](scaling-out.md) | Why do nine machines do only 2.3 times the work of three, and what did real machines find? |
+| [Scaling to 24 machines](scaling-to-24.md) | What limits nine machines, and 24? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |
@@ -36,6 +40,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
 | [The first merge policy](merge-policy.md) | Which runs did the first release merge? |
 | [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |
+| [Cells without jobs](cells-without-jobs.md) | Why did jobs start late after a bulk load? |
 | [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
 
@@ -57,6 +62,9 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
+| [Moving seats](moving-seats.md) | How does a replica move to another machine with no change of Raft's group? |
+| [The balancer](balancer.md) | Who moves leaders, and by what measure? |
+| [Rolling upgrades](rolling-upgrades.md) | How do two releases serve together, and when is there no way back? |
 | [Rolling restarts](rolling-restarts.md) | What does a restart cost, and when is a stop safe? |
 
 ## Clients and workers
@@ -65,6 +73,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | --- | --- |
 | [One path for every call](one-path-for-every-call.md) | How do sessions, plain calls and HTTP share their checks? |
 | [One round trip](one-round-trip.md) | How does an ingest skip its first call, and where do throttled writers wait? |
+| [What a call costs](cost-of-a-call.md) | Where does a client's CPU go, and why does a flush gain so little? |
+| [Crowds at the door](crowds-at-the-door.md) | Who waits, and who is refused, when callers flood a node? |
 | [A client's cluster, and a lease's store](one-cluster-one-store.md) | What keeps a write from going to the wrong cluster or store? |
 | [Leaving a silent node](leaving-a-silent-node.md) | How is a dead node told from a slow link or a paused client? |
 | [Slots share a frame](slots-share-a-frame.md) | How does a client batch without a timer? |
@@ -72,6 +82,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Listings without messages](listings-without-messages.md) | Why did listing one busy cell cost most of the commit rate? |
 | [The Python client](python-client.md) | Where does a snapshot's schema come from, and what surprised in pyarrow and DuckDB? |
 | [Input as typed](input-as-typed.md) | How does `tamp put` read input of any size, and what does it refuse? |
+| [The slowest commands](slow-commands.md) | Which commands were slow on large inputs, and why? |
 
 ## Files and the store
 
@@ -85,6 +96,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
+| [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
+| [Checking outputs](checking-outputs.md) | How is a damaged output noticed before its inputs are deleted? |
 | [Stamps](stamps.md) | How does a cluster know the store for its own? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
