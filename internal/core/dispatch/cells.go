@@ -20,6 +20,8 @@ type cell struct {
 	arrivedMs  int64
 	// No tombstone that needs a purge is older than this.
 	tombstoneMs int64
+	// purgeBlocked says that tombstoneMs leaves out the runs behind one that no merge can cross.
+	purgeBlocked bool
 
 	// The position of the first run of the block that is filling, or 0 if that is not known.
 	blockStart catalog.Position
@@ -207,6 +209,10 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 	}
 	c := t.findCell(s.Cell)
 	c.spaceUntried, c.quietUntried = true, true
+	if c.purgeBlocked {
+		// The run that was in the way may be free now, so look at the tombstones behind it again.
+		c.tombstoneMs, c.purgeBlocked = longAgoMs, false
+	}
 	d.makeReady(t, c)
 	// If no run is left in the span, its neighbours stand for the blocks that it was in.
 	emptied := !slices.ContainsFunc(around, func(run catalog.Run) bool { return s.Holds(run.Position) })

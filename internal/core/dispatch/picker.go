@@ -331,6 +331,7 @@ func (p *picker) purge() (runs []seenRun, purge bool) {
 	switch {
 	case len(rest) == 0 || rest[0].barred:
 		c.tombstoneMs = oldest // No merge can reach any others.
+		c.purgeBlocked = len(rest) > 0
 	case len(free) > 0:
 		// The tombstones beyond came in later ingests than these runs.
 		c.tombstoneMs = min(oldest, max(c.tombstoneMs, free[len(free)-1].ArrivedMs))

@@ -379,3 +379,25 @@ func TestASmallIngestThatTipsACellOverTheRuleOfSpaceStartsAMerge(t *testing.T) {
 		t.Errorf("%d jobs ran early, and then %v", early, job)
 	}
 }
+
+func TestATombstoneBehindAQuarantinedRunIsPurgedOnceThatIsFreed(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{PurgeMs: 60_000}, "t"))
+	e.put(keysFrom(0, 1000, 1), false)
+	for range 9 {
+		e.put(keysFrom(0, 5, 1), false)
+	}
+	e.put(keysFrom(100, 5, 1), true)
+	for _, worker := range []string{"w1", "w2"} {
+		job := e.grant(e.plan(worker))
+		e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	e.SetTime(2 * time.Minute)
+	e.finishAll()
+	e.mustHold(4)
+	// The cell stays short of quiet, so the leader keeps what it knows of it until the run is tried again.
+	e.pass(7 * time.Minute)
+	e.put(keysFrom(0, 5, 1), false)
+	e.SetTime(12 * time.Minute)
+	e.finishAll()
+	e.mustHold(1)
+}
