@@ -127,7 +127,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | --- | --- |
 | [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
 | [Checking by file](checking-by-file.md) | How is a history judged once a job may take part of a run? |
-| [The audit of parts and blocks](audit-of-parts-and-blocks.md) | What did the audit of this release run, find and leave open? |
+| [The audit of a growing cluster](audit-of-a-growing-cluster.md) | What did the latest audit run, find and leave open? |
+| [The audit of parts and blocks](audit-of-parts-and-blocks.md) | What did the one before find? |
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
 | [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
