@@ -1,7 +1,7 @@
 # The eighth audit
 
 **Outcome, which stands.** At 1ef7818 no run broke a promise about data, and no run on real processes broke any, while clusters grew, upgraded and lost power.
-**Seven of 110,112 fresh seeds failed**, and earlier seeds left faults that are [still open](#what-is-open).
+Seven of 110,112 fresh seeds failed. After the fixes, real processes again broke no promise, but **five of 205,312 fresh seeds failed, three of them by deleting a file that a backup names**. They are [still open](#what-is-open).
 
 A model that wrote none of the product made it, and edited none of it. It is no person's review. Another model, which wrote none of the checks, read each change to them; it ran nothing.
 
@@ -36,8 +36,8 @@ In each of these the test was wrong, and not the product.
 | Seed 5769 of 88f91fe | Deletes that went to an empty store were not recorded | They are, and so are judged too | As strict |
 | Seed 15095287 of 60707c6 | The checker assumed an unanswered replacement of cells that the listing refuted | It assumes none that a listing refutes | As strict |
 | Seed 16023236 of 3c2a62b | A failing merge held older runs than its part showed | The attempt that gives a merge up restarts a block's clock | A little wider than its cause |
-| Seeds 17004721 and 17076937 of 1ef7818 | The simulator's operator kept calling members that had left, for a second each | It leaves them out, as clients do | Not read yet |
-| Seed 17203057 of 1ef7818, as an upgrade | An own planner merged a cell's newest run into an older place, so the wait for quiet counted from the run before | In such a cell, the wait may count from any run | Not read yet |
+| Seeds 17004721 and 17076937 of 1ef7818 | The simulator's operator kept calling members that had left, for a second each | It leaves them out, as clients do | As strict |
+| Seed 17203057 of 1ef7818, as an upgrade | An own planner merged a cell's newest run into an older place, so the wait for quiet counted from the run before | In such a cell, the wait may count from any run | Wider than its cause: any job of an own planner allows it |
 | The test of chaos, now and then | A short run had too few ingests for a merge in parts | That table gets at least 20 | As strict |
 | The first release's chaos, through the upgrade to 1ef7818 | Its checker knows no parts of merges, and reported nine violations about the run's only one | None. Today's checker finds no violation in the same history. | |
 | Three runs of chaos with new loads | A merger program on every worker left none that honoured cuts. The Python table stayed paused after an override. A lab of level 1 could not read a backup of level 2. | One worker has the program; every table is resumed; the lab is built at the next level | The second was read: as strict. The others change no check. |
@@ -103,6 +103,11 @@ To show that the machines' power loss is real, a build whose log never syncs was
 | 60707c6 | 24,000 and 1,600 | 1, the checker's | |
 | 3c2a62b | 86,400 and 7,680 | 5: one the checker's, four the product's | |
 | 1ef7818 | 100,032 and 10,080 | 7: three the tests', four late starts | Ten runs of chaos, and separate machines: no violation |
+| 9f73e81 | 100,096 and 5,120 | 3, not traced | Five runs of chaos, and separate machines: no violation |
+| 9ae5293 | 100,096 | 2, not traced | |
+
+The four late starts were two faults of the planner, fixed in d118b43 and 2c2102c. Seeds 16017179 and 16066060 were fixed in b001942. In seed 16021670 a purge that stopped at a quarantined run
+forgot the tombstones behind it, which 88898fe fixed. The last two rows were read from the runs' logs by a model that wrote that fix, and not by the auditor.
 
 Leader routing and rationing need a flood. One at 82ea3a5 had 6.4 million results and 5,307 rationed calls, and broke no rule of safety. The last round's was too short to be rationed.
 
@@ -112,9 +117,9 @@ Replay a seed at its commit with `go test ./internal/proof/sim -run TestSeeds -v
 
 | Seeds | What happens |
 | --- | --- |
-| 17010340, 17032056, 17039987 and 17090958 of 1ef7818 | **Promise 9.** Jobs start 1.0 to 2.9 s after they were due, in cells that have full runs. It is not settled whether the planner or the checker is wrong. |
-| 16021670 of 3c2a62b | **Promise 14 is missed.** A run that arrives during its cell's purge keeps its tombstone, if no other run follows. |
-| 16017179 and 16066060 of 3c2a62b | A store is rolled back in the middle of a round, after the round has checked it. An exported backup then expires, and its files go. The guarantees exclude this; a second check would prevent it. |
+| 18030047 and 18202182 (an upgrade) of 9f73e81; 19033059 of 9ae5293 | **A file is deleted although a backup names it.** These are not traced. They may be of the same kind as 16067623, below. |
+| 18065288 of 9f73e81 | **Promise 14.** A cell settles with three runs of equal size. Not traced. |
+| 19009265 of 9ae5293 | In a cluster of two nodes and one replica, no ingest commits for 20 s after the faults end. Not traced. |
 | 16067623 of 3c2a62b | Just after a cold start, a backup counts as complete with no stamp after it, so a rollback of the store that takes it goes unnoticed. The guarantees exclude this too. |
 
 These checks are still looser than their promises.
