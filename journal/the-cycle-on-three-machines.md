@@ -1,7 +1,7 @@
 # The cycle on three machines
 
 **Decision (stands).** Replicas answer frames and syncs on the goroutine that has the news, followers apply in batches, and a busy door's batch is cut with no second wait.
-Peers stay on gRPC, uncompressed, and the log stays in the page cache. This changes the pacing in [Shared rounds](rounds.md). The goal of twice PostgreSQL is not reached with 6,000 writers.
+Peers stay on gRPC, uncompressed, and the log stays in the page cache. This changes the pacing in [Shared rounds](rounds.md). The goal of twice PostgreSQL is not reached: [the result](#the-result) is 1.5 to 1.7 times.
 
 ## The problem
 
@@ -11,9 +11,33 @@ Writers wait for their answers, so the rate is a tenth of the writers over one i
 These were virtual machines whose traffic goes through software tunnels, with an idle round trip of 2 to 4 ms. Their hosts had other tenants: the same build took from 350 to 490 µs of CPU a job within an hour.
 Unless a figure says otherwise it is one run of 8 s, and **differences under 10% mean nothing**.
 
+## The result
+
+At 1ef7818, in three alternating rounds, each of which passed its checks. A job retires nine files. One slow server was replaced before any of these runs, so that the three were alike.
+
+| Writers | Tamp, thousands of jobs/s | PostgreSQL | Ratio | Commit p99, ms | PostgreSQL's | Start p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6,000 | 31.1 / 32.4 / 35.4 | 20.0 / 22.1 / 23.2 | 1.56 / 1.46 / 1.53 | 48 / 52 / 44 | 40 / 38 / 34 | 79 / 85 / 76 |
+| 1,200 | 12.7 / 13.0 / 10.6 | 6.2 / 7.6 / 6.3 | 2.05 / 1.71 / 1.67 | 22 / 21 / 27 | 32 / 25 / 30 | 34 / 33 / 42 |
+| 120, with flushes of 200 | 38.3 / 39.8 / 40.1 | 23.5 / 26.4 / 25.8 | 1.63 / 1.51 / 1.55 | 93 / 84 / 83 | 52 / 47 / 45 | 1,130 / 627 / 647 |
+
+The same rounds at c96f093, twenty minutes before, gave ratios of 1.46 / 1.46 / 1.21, 2.28 / 1.58 / 1.71 and 1.36 / 1.40 / 1.61.
+Each lab had one client, as the peer's driver does. With 12 each, one run gave 27.9 with 6,000 writers, and one 11.5 with 1,200.
+
+Two labs each carried half the load, with 4,000 tables of its own, and a latency is the worse of their two. The peer's one driver kept under two cores busy. Its lanes were chosen from trials of 4 to 24.
+
+```sh
+tamp-lab bench cycle --cluster A,B,C --start-at T --duration 12s --slots 600 --connections 30 --listings 500 --writers 3000
+peers -peer postgres -pg-servers A,B,C -batch -pg-schema slice -fan-in 10 -workers 1200 -pg-pool 64 -lanes 10 -writers 6000 -jobs 170000
+```
+
+The second row had `--writers 600` and `-writers 1200 -lanes 12 -jobs 70000`, and the third `--writers 60 --flush 200` and `-writers 120 -flush 200 -jobs 200000`. PostgreSQL had `wal_init_zero=off`.
+
 ## Where an ingest's time goes
 
 A throwaway probe timed each stage in the nodes. The figures are means in ms. The floor is for a round trip of 2.4 ms and a sync of 0.35.
+
+The client's, the network's and the apply's rows are differences between timed stages.
 
 | Stage | 1,200 writers: before | After | 6,000: before | After | Floor |
 | --- | --- | --- | --- | --- | --- |
@@ -68,7 +92,7 @@ Committing on the first two durable copies, whichever they are, was already so.
 In every run with 6,000 writers the three coordinators used 11 to 12 cores, and the tunnels and the kernel 5 more. The rate was that over the CPU for a job.
 At that load a ping takes twice its idle time, and each hand-off between threads 0.3 ms. So latency follows CPU long before the cores are full, and the machine that is slowest at the moment collects the queue.
 
-| Share of a coordinator's CPU | |
+| Share of a coordinator's CPU, roughly | |
 | --- | --- |
 | Applying, as leader and as follower | 31% |
 | Sockets and gRPC | 15% |
@@ -126,7 +150,7 @@ An idle coordinator held 163 MB after five minutes, and after ten. With 8,000 jo
 
 ## The design tier is missed
 
-Two labs each ran `scale --scale 0.5`, for 20 million files and 10,000 listings a second in all, at 6e45816 or shortly before. Each row is one run.
+Two labs each ran `scale --scale 0.5`, for 20 million files and 10,000 listings a second in all, on builds up to 6e45816. Each row is one run.
 
 | Jobs fed a second | |
 | --- | --- |
@@ -136,7 +160,7 @@ Two labs each ran `scale --scale 0.5`, for 20 million files and 10,000 listings 
 
 - **Slow commits fall in Go's mark phases.** Sampled four times a second, each node marked for 3 to 4 s in every 9, with no idle core, on a live heap of 12 GB and 20 million objects. Fewer objects with pointers would be the cure.
 - **20,000 jobs/s cannot fit in 32 GiB** with the default delete delay. At 8,000 the heap already reached the 13 GiB at which the largest tables' ingests are refused.
-- In most windows some job started 1 to 26 s after its ingest was due. We did not trace that.
+- In most windows some job started 1 to 26 s after its ingest was due. We did not trace that. A new leader's slow scan is a likely cause, and has since been made quicker; the run was not repeated.
 - There were two elections with no fault, each of one shard that had stood still for about a second. The balancer moved a lead 146 times.
 - Further merges were still starting five minutes after the load, so we stopped the labs before their final check.
 
