@@ -105,18 +105,6 @@ At that load a ping takes twice its idle time, and each hand-off between threads
 A job costs 350 to 400 µs on the three, where the skeleton takes 140. PostgreSQL's three machines use about 240, tunnels included. PostgreSQL is bound by latency with its cores idle, so a slow host costs it less.
 Twice its rate needs about 250 µs. No part is large enough to give that. Not tried: sending to the second follower only every few rounds, and one Raft group for all the shards that share a leader.
 
-## The final comparison
-
-At 1ef7818 or just before, in three alternating runs, in thousands of jobs a second. Every run was verified.
-
-| | Tamp | PostgreSQL | Ratios |
-| --- | --- | --- | --- |
-| 6,000 writers | 31.1 / 32.4 / 35.4 | 20.0 / 22.1 / 23.2 | 1.56 / 1.46 / 1.53 |
-| 1,200 writers | 12.7 / 13.0 / 10.6 | 6.2 / 7.6 / 6.3 | 2.05 / 1.71 / 1.67 |
-| Flushes of 200 | 38.3 / 39.8 / 40.1 | 23.5 / 26.4 / 25.8 | 1.63 / 1.51 / 1.55 |
-
-With 12 clients in each lab, one run each gave 27.9 and 11.5. Commit p99 is worse than PostgreSQL's except with 1,200 writers.
-
 ## Failover
 
 A silent leader's followers drew timeouts of 325 to 500 ms. A node leads eight shards, so its stall was nearly the longest draw, or a split vote. They now campaign in a fixed order, 50 ms apart (666603c).
