@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -51,6 +52,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		switch {
 		case has == nil:
 			empty = append(empty, i)
+			if founded == "" {
+				genesis.Level = min(genesis.Level, state.GetKnownLevel())
+			}
 			continue
 		case founded == "":
 			// A cluster that was made when the default was another is still the one that was asked for.
@@ -111,7 +115,7 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 		return nil, errors.New("two members cannot survive the loss of either; give 1, 3 or 5, or ask for 1 replica")
 	}
 	genesis := &tampv1.Genesis{
-		ClusterId: randomID(), Incarnation: uint32(randomID()), IncarnationPerShard: true,
+		ClusterId: randomID(), Incarnation: uint32(randomID()), IncarnationPerShard: true, Level: wire.ReleaseLevel,
 		Shards: cmp.Or(o.Shards, defaultShards(uint32(n))), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
 		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials,
 	}

@@ -59,7 +59,7 @@ func must(t testing.TB, err error) {
 // emptyCluster starts nothing.
 func emptyCluster(t *testing.T, members, shards, replicas uint32) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, genesis: &tampv1.Genesis{ClusterId: rand.Uint64() | 1, Incarnation: 1, Shards: shards, Replicas: replicas}}
+	c := &testCluster{t: t, genesis: &tampv1.Genesis{ClusterId: rand.Uint64() | 1, Incarnation: 1, Shards: shards, Replicas: replicas, Level: wire.ReleaseLevel}}
 	var addresses []string
 	for id := range uint64(members) {
 		name := fmt.Sprint("n", id+1)

@@ -225,6 +225,8 @@ func checkIdentity(identity *wire.Identity) error {
 	switch {
 	case g.GetClusterId() == 0:
 		return errors.New("it has no cluster id")
+	case g.Level > wire.Level:
+		return fmt.Errorf("the cluster starts at level %d, and this release knows only level %d: upgrade this node", g.Level, wire.Level)
 	case members > placement.MaxMembers:
 		return fmt.Errorf("it has %d members; the limit is %d", members, placement.MaxMembers)
 	case g.Replicas != 1 && g.Replicas != 3 && g.Replicas != 5:

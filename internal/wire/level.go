@@ -7,9 +7,15 @@ import (
 
 // A level says what a shard may log and store. Package upgrade explains how it rises, and what a new one must obey.
 
-// BaseLevel is the level at which a cluster starts, and to which one of the first release rises by itself.
-// Level, which is the highest that this build knows, may be above it.
-const BaseLevel = 1
+const (
+	// BaseLevel is the level to which a cluster of the first release rises by itself, and at which one starts if its
+	// genesis names none.
+	BaseLevel = 1
+	// Level2 has the same layouts, and mends rules of level 1. It is not an alias of ReleaseLevel: rules are gated on it.
+	Level2 = 2
+	// ReleaseLevel is the highest level of this release, at which it starts a cluster.
+	ReleaseLevel = Level2
+)
 
 // A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has
 // one more command and one more stored field. Both are a number, under a field number that no .proto file has, so
@@ -35,7 +41,7 @@ func TrialField(m proto.Message) uint64 {
 // TrialCommand returns the command that only a build with the tag nextlevel knows. It raises a shard's number to
 // this one, and its outcome has the number that the shard then holds.
 func TrialCommand(value uint64) *Command {
-	cmd := &Command{Level: BaseLevel + 1}
+	cmd := &Command{Level: ReleaseLevel + 1}
 	SetTrialField(cmd, value)
 	return cmd
 }

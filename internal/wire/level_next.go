@@ -3,4 +3,4 @@
 package wire
 
 // Level is the highest level that this build knows.
-const Level = BaseLevel + 1
+const Level = ReleaseLevel + 1

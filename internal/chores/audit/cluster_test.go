@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -20,7 +21,7 @@ func TestARealReplicaThatDiffersIsNamed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 3}
+	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 3, Level: wire.ReleaseLevel}
 	nodes := make([]*servertest.Node, 3)
 	for i := range nodes {
 		nodes[i] = servertest.StartNode(t)

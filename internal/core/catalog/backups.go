@@ -222,6 +222,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	// Stamps are kept under the id of the cluster, which is a new one.
 	c.cluster.Settings, c.stamps = settings, nil
+	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
 	c.placement = nil // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
 	for _, old := range c.credentials.List.GetCredentials() {

@@ -118,12 +118,17 @@ type gauges struct {
 	files, pairs, garbage, held, kept, jobs, quarantined int64
 }
 
-// New returns an empty catalog.
+// New returns an empty catalog at this release's level.
 func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
+	return NewAtLevel(wire.ReleaseLevel, shard, incarnation, settings)
+}
+
+// NewAtLevel returns an empty catalog. Level 0 means wire.BaseLevel.
+func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
-		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: wire.BaseLevel},
+		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},

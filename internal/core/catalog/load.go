@@ -38,14 +38,13 @@ func Load(from io.Reader) (*Catalog, error) {
 		return nil, fmt.Errorf("%w (level %d, and this release knows %d)", ErrNewerFormat, h.GetLevel(), wire.Level)
 	}
 	r.upgradeHeader(h)
-	c := New(h.GetShard(), 0, h.GetSettings())
+	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
 	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
 	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.placement = h.GetPlacement()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
-	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: h.GetLevel()}, c.shard))
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
 	for _, name := range h.GetBuilds() {

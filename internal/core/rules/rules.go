@@ -115,7 +115,7 @@ func checkTakeBlock(req *tampv1.TakeBlockRequest) error {
 
 // IsTrial reports whether a command is the one that stands in for the next release's, in a build that knows it.
 func IsTrial(cmd *wire.Command) bool {
-	return wire.Level > wire.BaseLevel && cmd.GetOp() == nil && wire.TrialField(cmd) != 0
+	return wire.Level > wire.ReleaseLevel && cmd.GetOp() == nil && wire.TrialField(cmd) != 0
 }
 
 var errUnknownField = errors.New("the request has a field that this release does not know: upgrade the cluster before its clients")

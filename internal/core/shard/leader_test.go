@@ -36,7 +36,7 @@ func (l *lone) Report(_ uint64, r *wire.Report) {
 // newLone returns a leader with this many ingest leases of a second.
 func newLone(t *testing.T, leases int) (*lone, []*tampv1.Token) {
 	l := &lone{outcomes: map[uint64]*wire.Outcome{}}
-	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Settings: &tampv1.Settings{LeaseMs: 1000}}
+	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Level: wire.ReleaseLevel, Settings: &tampv1.Settings{LeaseMs: 1000}}
 	l.Shard = New(0, Config{Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: 1, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
 	for l.leader == nil {
 		l.sync(replica.TickInterval)

@@ -26,14 +26,16 @@ type State struct {
 	old *level0.Catalog
 	// Whether the copy was ever made, and whether it is current.
 	copied, current bool
-	// Set while nothing has been applied, so that the first entry may be of either level.
+	// Set while nothing has been applied, if the first release may have made the genesis. The first entry may then be of either level.
 	genesis *tampv1.Genesis
 }
 
 // NewState returns the state before a shard's first entry.
 func NewState(genesis *tampv1.Genesis, shard uint32) *State {
-	s := stateOf(catalog.New(shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()))
-	s.genesis = genesis
+	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()))
+	if genesis.GetLevel() <= wire.BaseLevel {
+		s.genesis = genesis
+	}
 	return s
 }
 
@@ -47,7 +49,7 @@ func Decode(from io.Reader) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := stateOf(catalog.New(old.Shard(), old.Incarnation(), old.Settings()))
+		s := stateOf(catalog.NewAtLevel(wire.BaseLevel, old.Shard(), old.Incarnation(), old.Settings()))
 		s.old = old
 		return s, nil
 	}

@@ -140,8 +140,8 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 	if _, err := f.SetAllAside(); err != nil {
 		return err
 	}
-	path := f.path(memberName)
-	if err := writeSynced(f.fs, path+partialSuffix, identityWriter(identity, f.Level())); err != nil {
+	path, level := f.path(memberName), max(f.Level(), identity.GetGenesis().GetLevel())
+	if err := writeSynced(f.fs, path+partialSuffix, identityWriter(identity, level)); err != nil {
 		return err
 	}
 	if err := syncDir(f.fs, f.dir); err != nil {
@@ -150,7 +150,11 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 	if err := prepare(); err != nil {
 		return err
 	}
-	return rename(f.fs, path+partialSuffix, path)
+	if err := rename(f.fs, path+partialSuffix, path); err != nil {
+		return err
+	}
+	f.level.Store(level)
+	return nil
 }
 
 // UpdateIdentity replaces the identity of a folder that has one, atomically. It keeps the folder's level.

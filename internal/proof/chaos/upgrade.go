@@ -18,7 +18,7 @@ import (
 // A run with --next-release is also a rolling upgrade, to a build of tamp with the tag nextlevel. Its steps come
 // between the episodes of the nodes' faults, so those strike the cluster at every stage.
 
-const nextLevel = wire.BaseLevel + 1
+const nextLevel = wire.ReleaseLevel + 1
 
 // An upgradeDrill counts how the next release's call was answered.
 type upgradeDrill struct{ Refused, Applied int }

@@ -36,6 +36,7 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
+	// Level 2 added these, and has no fixture yet.
 }
 
 // A new field or enum value of a stored message of our own fails here, until a fixture has it.

@@ -36,7 +36,7 @@ type Result struct {
 // Run simulates one seed. If trace is not nil, it gets a line for each fault, change of state and recorded event.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
-	w.plan.moving = seed%4 == 1 && wire.Level == wire.BaseLevel
+	w.plan.moving = seed%4 == 1 && wire.Level == wire.ReleaseLevel
 	w.play()
 	result := Result{Seed: seed, Digest: w.digest.Sum64(), Reached: w.reached, Simulated: w.now}
 	if w.err != nil {

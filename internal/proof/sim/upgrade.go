@@ -28,7 +28,7 @@ type upgrader struct {
 }
 
 func (w *world) startUpgrade() {
-	if wire.Level == wire.BaseLevel {
+	if wire.Level == wire.ReleaseLevel {
 		return
 	}
 	u := &upgrader{process: &process{world: w}, known: map[uint64]uint32{}, stored: map[uint64]uint32{}, acknowledged: map[uint32]uint64{}}
@@ -50,10 +50,10 @@ func (u *upgrader) roll() {
 			}
 		}
 		if u.oneIn(4) {
-			n, release = pick(u.world, u.nodes...), wire.BaseLevel
+			n, release = pick(u.world, u.nodes...), wire.ReleaseLevel
 		}
 		// A release refuses a folder above its level.
-		if u.stored[n.id] <= release && max(u.known[n.id], wire.BaseLevel) != release {
+		if u.stored[n.id] <= release && max(u.known[n.id], wire.ReleaseLevel) != release {
 			u.inject(faultKind{fmt.Sprint("restart at the release of level ", release), check.Effect_EFFECT_FAILOVER, func(w *world, n *node) func() {
 				u.known[n.id] = release
 				return w.takeDown(n, false)
@@ -88,23 +88,23 @@ func (u *upgrader) finish(ctx context.Context) {
 // StoreLevel implements upgrade.Cluster. It may strike its member just before or after the write.
 func (u *upgrader) StoreLevel(_ context.Context, member uint64, level uint32) (*wire.MemberLevels, error) {
 	n := u.node(member)
-	if level > wire.BaseLevel && len(u.plan.faults) > 0 && u.oneIn(6) {
+	if level > wire.ReleaseLevel && len(u.plan.faults) > 0 && u.oneIn(6) {
 		u.world.after(u.between(0, 2*u.plan.syncTime), func() { u.inject(pick(u.world, u.plan.faults...), n) })
 	}
 	if err := u.sleep(u.between(0, u.plan.syncTime)); err != nil || n.server == nil || n.server.pauses > 0 {
 		return nil, errNoAnswer
 	}
-	known := max(u.known[member], wire.BaseLevel)
+	known := max(u.known[member], wire.ReleaseLevel)
 	if level > known {
 		return nil, errors.New("its release is too old")
 	}
-	if level > wire.BaseLevel {
+	if level > wire.ReleaseLevel {
 		u.stored[member] = level
 	}
 	if err := u.sleep(u.between(0, u.plan.syncTime)); err != nil || n.server == nil {
 		return nil, errNoAnswer
 	}
-	return &wire.MemberLevels{Known: known, Stored: max(u.stored[member], wire.BaseLevel)}, nil
+	return &wire.MemberLevels{Known: known, Stored: max(u.stored[member], wire.ReleaseLevel)}, nil
 }
 
 // RaiseShards implements upgrade.Cluster.
@@ -163,7 +163,7 @@ func (u *upgrader) demandNewRelease(because string) {
 
 // inspectLevel follows each apply.
 func (h *host) inspectLevel() {
-	if h.upgrader != nil && h.shard.Catalog().Level() > wire.BaseLevel {
+	if h.upgrader != nil && h.shard.Catalog().Level() > wire.ReleaseLevel {
 		h.upgrader.demandNewRelease(fmt.Sprint(h, " is at the new level"))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -277,7 +278,7 @@ func (w *world) drawPlan() *plan {
 	}...)
 	p := &plan{
 		genesis: &tampv1.Genesis{
-			ClusterId: w.Uint64(), Incarnation: w.Uint32() | 1, Shards: shape.shards, Replicas: shape.replicas,
+			ClusterId: w.Uint64(), Incarnation: w.Uint32() | 1, Shards: shape.shards, Replicas: shape.replicas, Level: wire.ReleaseLevel,
 			Settings: &tampv1.Settings{
 				LeaseMs: pick[uint64](w, 900, 1500, 2400), DeleteDelayMs: pick[uint64](w, 1, 300, 1500),
 				VerdictMemoryMs: pick[uint64](w, 500, 600_000), NoProgressMs: 4000, MaxPinMs: 4000, Root: root,

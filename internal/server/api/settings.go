@@ -15,7 +15,7 @@ import (
 // Configure implements tampv1.TampServer. Shard 0 decides the change, and it succeeds once every shard has a copy.
 // A refused change is nowhere. After any other error it may have been decided, and then still reaches every shard.
 func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
-	if value := wire.TrialField(req.GetSettings()); wire.Level > wire.BaseLevel && value != 0 {
+	if value := wire.TrialField(req.GetSettings()); wire.Level > wire.ReleaseLevel && value != 0 {
 		return s.configureTrial(ctx, value)
 	}
 	change := &wire.Command{Op: &wire.Command_Configure{Configure: req}}

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,7 +26,7 @@ import (
 func startRestartable(t *testing.T, shards uint32) ([]*servertest.Node, []server.Config) {
 	t.Helper()
 	nodes, configs := make([]*servertest.Node, 3), make([]server.Config, 3)
-	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: shards, Replicas: 3}
+	genesis := &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: shards, Replicas: 3, Level: wire.ReleaseLevel}
 	for i := range nodes {
 		configs[i].Node = node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir()}
 		nodes[i] = servertest.Run(t, configs[i])

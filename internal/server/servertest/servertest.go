@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -75,7 +76,7 @@ func Dial(t testing.TB, address string, options ...grpc.DialOption) tampv1.TampC
 // Start runs a cluster of so many nodes, and returns once each reaches every shard's leader.
 func Start(t testing.TB, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings}
+	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: wire.ReleaseLevel}
 	nodes := make([]*Node, members)
 	for i := range nodes {
 		nodes[i] = StartNode(t)

@@ -466,8 +466,10 @@ type Genesis struct {
 	// Each shard adds its number to the first incarnation, and so has a folder of its own in the store. Without this,
 	// each shard's sweep for orphans must list the others' objects too.
 	IncarnationPerShard bool `protobuf:"varint,100,opt,name=incarnation_per_shard,json=incarnationPerShard,proto3" json:"incarnation_per_shard,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The level at which the shards start, which every member's release must know. 0 means 1.
+	Level         uint32 `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -561,6 +563,13 @@ func (x *Genesis) GetIncarnationPerShard() bool {
 		return x.IncarnationPerShard
 	}
 	return false
+}
+
+func (x *Genesis) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // One shard, as one replica sees it. It may be behind.
@@ -2281,7 +2290,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
 	"\x10_balancer_paused\"#\n" +
 	"\tBuildList\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xdc\x02\n" +
+	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xf2\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -2292,7 +2301,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
-	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\"\xa3\x10\n" +
+	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
+	"\x05level\x18e \x01(\rR\x05level\"\xa3\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +

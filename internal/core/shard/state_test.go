@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAShardKeepsTheLevelOfItsGenesis(t *testing.T) {
+	for named, want := range map[uint32]uint32{0: wire.BaseLevel, wire.BaseLevel: wire.BaseLevel, wire.Level2: wire.Level2} {
+		for entries := range 2 {
+			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0)
+			for range entries {
+				if _, err := s.Replay(wire.EncodeEntry(&wire.Entry{TimeMs: 1})); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var saved bytes.Buffer
+			if _, err := s.freeze().WriteTo(&saved); err != nil {
+				t.Fatal(err)
+			}
+			loaded, err := Decode(&saved)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if before, after := s.Current().Level(), loaded.(*State).Current().Level(); before != want || after != want {
+				t.Errorf("a genesis of level %d and %d entries gives level %d, and %d after a snapshot", named, entries, before, after)
+			}
+		}
+	}
+}
