@@ -131,10 +131,11 @@ func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
 	return backup.GetId(), err
 }
 
-// Status returns the view of any one member that answers and has loaded the settings. It needs no quorum, and it may be behind.
+// Status returns the view of any one member. Its settings include every change that was acknowledged before the call, so it
+// waits for a shard that has a leader. The rest may be behind. [Client.Overview] and [Client.NodeStatus] need no quorum.
 func (c *Client) Status(ctx context.Context) (state *tampv1.NodeStatus, err error) {
 	err = c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
-		if state, err = n.Status(ctx, &tampv1.StatusRequest{}); err == nil && state.GetSettings() == nil {
+		if state, err = n.Status(ctx, &tampv1.StatusRequest{CurrentSettings: true}); err == nil && state.GetSettings() == nil {
 			return errLoading
 		}
 		return err

@@ -90,6 +90,7 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		if old := conn.node.Settings.GetStore(); changesStore {
+			change.Revision = conn.node.Settings.GetRevision() // What is copied from them must not undo a later change.
 			change.Store = &tampv1.Store{
 				Endpoint:      cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
 				Region:        cmp.Or(c.StoreRegion, old.GetRegion()),

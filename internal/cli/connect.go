@@ -54,15 +54,15 @@ func (f clusterFlag) dial(logger *slog.Logger) (*client.Client, addresses, error
 func isMember(status *tampv1.NodeStatus) bool { return status.GetGenesis() != nil }
 
 // findMember takes a node that is cut off or recovering only as a second choice, since its view may be old.
-func findMember(ctx context.Context, cl *client.Client, nodes addresses) (string, *tampv1.NodeStatus, error) {
-	if address, node, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err == nil {
-		return address, node, nil
+func findMember(ctx context.Context, cl *client.Client, nodes addresses) (string, error) {
+	if address, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err == nil {
+		return address, nil
 	}
 	return findNode(ctx, cl, nodes, isMember)
 }
 
 // findNode asks all the nodes at once and returns the first whose view will do, so that a silent one costs no wait.
-func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo func(*tampv1.NodeStatus) bool) (string, *tampv1.NodeStatus, error) {
+func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo func(*tampv1.NodeStatus) bool) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -87,11 +87,11 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 		case willDo(r.status):
 			id, err := cl.ClusterID(ctx)
 			if err != nil {
-				return "", nil, err
+				return "", err
 			}
 			switch id {
 			case r.status.GetGenesis().GetClusterId():
-				return r.address, r.status, nil
+				return r.address, nil
 			case 0:
 				states = append(states, r.address+" is in a cluster that does not have most of these addresses")
 				next = "If that is your cluster, give only its addresses. Otherwise start your nodes"
@@ -107,7 +107,7 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 		}
 	}
 	slices.Sort(states)
-	return "", nil, fmt.Errorf("found no cluster:\n  %s\n%s", strings.Join(states, "\n  "), next)
+	return "", fmt.Errorf("found no cluster:\n  %s\n%s", strings.Join(states, "\n  "), next)
 }
 
 // notListening goes by the text, since gRPC gives the cause only so, wrapped three deep.
@@ -133,7 +133,7 @@ type connectFlags struct {
 	Timeout time.Duration `default:"15s" help:"How long to wait for each answer from the cluster."`
 }
 
-// connection is a client, and the view of the node that answered first.
+// connection is a client, the address that answered first, and a member's view with the settings that were in force when the command began.
 type connection struct {
 	*client.Client
 	address string
@@ -156,11 +156,20 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 		return err
 	}
 	defer cl.Close()
-	address, node, err := findMember(ctx, cl, nodes)
+	address, err := findMember(ctx, cl, nodes)
 	if err != nil {
 		return err
 	}
-	err = do(&connection{Client: cl, address: address, node: node, timeout: f.Timeout})
+	conn := &connection{Client: cl, address: address, timeout: f.Timeout}
+	asking, cancel := conn.bound(ctx)
+	defer cancel()
+	if conn.node, err = cl.Status(asking); errors.Is(err, client.ErrUnknown) {
+		return fmt.Errorf("nothing was added or changed, because the cluster's settings cannot be read: %s\n"+
+			`See "tamp status", or wait longer with --timeout`, trouble(err))
+	} else if err != nil {
+		return err
+	}
+	err = do(conn)
 	switch {
 	case ctx.Err() == nil && errors.Is(err, client.ErrUnknown):
 		return fmt.Errorf("%w\nSee \"tamp status\", or wait longer with --timeout", err)

@@ -33,7 +33,7 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		if conn.hasStore() && !c.Unpaused {
+		if !c.Unpaused {
 			if err := c.keepFiles(ctx, conn, tables); err != nil {
 				return fmt.Errorf("nothing was exported: %w. If nothing will read the files, add --unpaused", err)
 			}

@@ -107,11 +107,11 @@ func TestAnInterruptedImportGoesOnWhereItStopped(t *testing.T) {
 		t.Fatalf("the interrupted import gives %v", err)
 	}
 	r.expect("unfinished", "", "table", "show", "t")
-	r.expect("unfinished", "", "export")
+	r.expect("unfinished", "", "export", "--unpaused")
 	r.expect("line 2: the run is new, but the newer one on line 4", manifestOf("t", -1, 0)+text, "import", "-")
 	r.expect("Imported 4,000 files into 1 table; 2,000 had been", text, "import", "-")
 	_, runs, _ := strings.Cut(text, "\n")
-	r.expect(runs+`{"end":true}`, "", "export")
+	r.expect(runs+`{"end":true}`, "", "export", "--unpaused")
 }
 
 func TestSequencesAndRetentionOutliveAnExport(t *testing.T) {
@@ -126,8 +126,8 @@ func TestSequencesAndRetentionOutliveAnExport(t *testing.T) {
 	text := manifestOf("t", 0, 3) + sequence(7) + recent + retention("old", 5)
 	r.expect(`Table "old" had a retention of 365d, which is off`, text, "import", "-")
 	r.expect("Imported 0 files", text, "import", "-")
-	r.expect(sequence(7), "", "export")
-	r.expect(strings.Split(recent, "\n")[1], "", "export", "kept")
+	r.expect(sequence(7), "", "export", "--unpaused")
+	r.expect(strings.Split(recent, "\n")[1], "", "export", "kept", "--unpaused")
 	r.expect(`has producer "p" at 7, not 9`, sequence(9), "import", "-")
 	r.expect("line 1: a sequence needs", sequence(0), "import", "-")
 }

@@ -87,7 +87,7 @@ func (c *statusCmd) show(ctx context.Context, cl *client.Client, nodes addresses
 
 // askOverview prefers a ready node, since one that is cut off takes all the others to be down.
 func askOverview(ctx context.Context, cl *client.Client, nodes addresses, table string) (*tampv1.ClusterStatus, error) {
-	address, _, err := findMember(ctx, cl, nodes)
+	address, err := findMember(ctx, cl, nodes)
 	if err != nil {
 		return nil, err
 	}

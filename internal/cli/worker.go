@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/exec"
 	"github.com/quarrystone/tamp/format/parquet"
@@ -99,10 +100,10 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer cl.Close()
-	// A worker may well start before its cluster. A serving node has the current settings.
+	// A worker may well start before its cluster.
 	var node *tampv1.NodeStatus
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
-		if _, node, err = findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err == nil {
+		if node, err = askSettings(ctx, cl, nodes); err == nil {
 			break
 		}
 		logger.Warn("waiting for the cluster", "cause", err)
@@ -123,4 +124,14 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		Mergers: mergers, Store: store, Slots: slots, MemoryBytes: jobBytes, Grace: c.Grace,
 		Name: c.Name, Build: build, Logger: logger,
 	})
+}
+
+// askSettings makes one short attempt to get a status with the current settings.
+func askSettings(ctx context.Context, cl *client.Client, nodes addresses) (*tampv1.NodeStatus, error) {
+	if _, err := findNode(ctx, cl, nodes, (*tampv1.NodeStatus).GetServing); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	return cl.Status(ctx)
 }

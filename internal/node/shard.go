@@ -54,6 +54,8 @@ type shardHost struct {
 	measured  *catalog.Catalog
 	stopFetch func()
 	given     *tampv1.Placement
+	// caughtUpAt is the index up to which the replica must apply before its view has settings, or 0 if that is not known yet.
+	caughtUpAt uint64
 	// dropped says that the shard takes no more turns.
 	dropped bool
 	// exchanged says that the last turn left the applying to the next. produced says that this one has something to flush.

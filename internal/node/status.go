@@ -29,7 +29,7 @@ const (
 // A view is what a shard last published of itself. It never changes.
 type view struct {
 	status   *tampv1.ShardStatus
-	settings *tampv1.Settings // Nil while the shard loads.
+	settings *tampv1.Settings // Nil until the replica has caught up.
 	at       time.Duration
 }
 
@@ -40,7 +40,39 @@ func (h *shardHost) publish(now time.Duration) {
 	}
 	h.rates.measure(now, status)
 	h.followLevel(status.Level)
-	h.view.Store(&view{status: status, settings: h.shard.Catalog().Settings(), at: now})
+	v := &view{status: status, at: now}
+	if h.hasCaughtUp(status) {
+		v.settings = h.shard.Catalog().Settings()
+	}
+	h.view.Store(v)
+}
+
+// hasCaughtUp reports whether the replica has applied what was committed when it first heard a leader after its recovery.
+func (h *shardHost) hasCaughtUp(status *tampv1.ShardStatus) bool {
+	if !isSeated(status) || status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
+		h.caughtUpAt = 0
+	} else if h.caughtUpAt == 0 && status.Leader != 0 {
+		h.caughtUpAt = h.shard.Replica().Status().Commit
+	}
+	return h.caughtUpAt != 0 && status.AppliedIndex >= h.caughtUpAt
+}
+
+// Settings returns those of a replica that has caught up, or nil if this node has none. They may be behind.
+func (n *Node) Settings() *tampv1.Settings {
+	if m := n.member.Load(); m != nil {
+		for _, h := range m.hosted() {
+			if settings := h.view.Load().settings; settings != nil {
+				return settings
+			}
+		}
+	}
+	return nil
+}
+
+// Recovers reports whether this node's replica of a shard was loading or recovering at its last tick.
+func (n *Node) Recovers(shard uint32) bool {
+	h, err := n.hosting(shard)
+	return err == nil && h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
 }
 
 // Hosts reports whether this node holds a seat in a shard.
@@ -105,10 +137,8 @@ func (n *Node) Status() *tampv1.NodeStatus {
 			continue
 		}
 		status.Shards = append(status.Shards, shard)
-		if status.Settings == nil {
-			status.Settings = v.settings
-		}
 	}
+	status.Settings = n.Settings()
 	return status
 }
 

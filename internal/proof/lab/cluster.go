@@ -107,10 +107,17 @@ func (c *cluster) connect(ctx context.Context, s scenario, clients int) error {
 	if err != nil {
 		return err
 	}
-	c.genesis, c.settings = statuses[0].GetGenesis(), statuses[0].GetSettings()
-	switch hasStore := c.settings.GetStore().GetEndpoint() != ""; {
-	case c.genesis == nil:
+	if c.genesis = statuses[0].GetGenesis(); c.genesis == nil {
 		return fmt.Errorf("%s is in no cluster; run tamp init first", c.addresses[0])
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	current, err := c.clients[0].Status(ctx)
+	if err != nil {
+		return err
+	}
+	c.settings = current.GetSettings()
+	switch hasStore := c.settings.GetStore().GetEndpoint() != ""; {
 	case s.realFiles && !hasStore:
 		return fmt.Errorf("%s needs real files, but the cluster has no store; give it one, or run cycle", s.name)
 	case !s.realFiles && hasStore:

@@ -46,8 +46,16 @@ func (r read[Resp]) ofShard(ctx context.Context, s *Service, id uint32) error {
 	if s.node.Hosts(id) || relayed(ctx) != "" {
 		return r.local(id)
 	}
+	return r.elsewhere(ctx, s, id)
+}
+
+// elsewhere answers through another node's replica.
+func (r read[Resp]) elsewhere(ctx context.Context, s *Service, id uint32) error {
 	ctx = markRelayed(ctx, id)
 	members := slices.DeleteFunc(s.node.Placement().Hosts(id), func(member uint64) bool { return member == s.node.ID() })
+	if len(members) == 0 {
+		return status.Errorf(codes.Unavailable, "this node has the only replica of shard %d, which has not started; ask again, or see tamp status", id)
+	}
 	first := rand.IntN(len(members))
 	var err error
 	for i := range members {

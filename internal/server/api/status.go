@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -17,13 +18,29 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A paused member accepts connections and never answers.
-const memberPatience = time.Second
+const (
+	// A paused member accepts connections and never answers.
+	memberPatience = time.Second
+	// Clients ping with Status, so it waits only this long for settings that nobody insisted on.
+	settingsPatience = 200 * time.Millisecond
+)
 
 // Status implements tampv1.TampServer.
 func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
 	if (req.Detail || req.History) && access.CallerOf(ctx).Role == tampv1.Role_ROLE_WORKER {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the detail describes tables, so it needs the role reader, writer or admin")
+	}
+	var settings *tampv1.Settings
+	switch {
+	case req.CurrentSettings:
+		var err error
+		if settings, err = s.currentSettings(ctx); err != nil {
+			return nil, err
+		}
+	case s.node.Settings() == nil && s.node.Serving():
+		brief, cancel := context.WithTimeout(ctx, settingsPatience)
+		defer cancel()
+		settings, _ = s.currentSettings(brief) // The last that it read serve if this fails.
 	}
 	// The detail comes first, since asking for it refreshes some of the shards' figures.
 	var detail *tampv1.NodeDetail
@@ -31,7 +48,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 		detail = s.node.Detail(ctx, req.Table)
 	}
 	own := s.NodeStatus()
-	own.Detail = detail
+	own.Detail, own.Settings = detail, cmp.Or(settings, own.Settings)
 	if req.History {
 		own.History = s.watch.history.Own()
 	}

@@ -41,14 +41,6 @@ func (s *Service) LogStamp(ctx context.Context, shard uint32, step *wire.StampSt
 	return err
 }
 
-// currentSettings needs a quorum of shard 0 only if this node holds no replica that could say.
-func (s *Service) currentSettings(ctx context.Context) (*tampv1.Settings, error) {
-	if settings := s.node.Status().GetSettings(); settings != nil {
-		return settings, nil
-	}
-	return s.Configure(ctx, &tampv1.ConfigureRequest{})
-}
-
 // record puts in the store what a call has just changed, so that no override can undo the change. The call fails
 // without it, and is safe to repeat.
 func (s *Service) record(ctx context.Context, what string, note func(context.Context, stamp.Records) error) error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -25,10 +26,12 @@ type watch struct {
 	startedMs atomic.Uint64
 	// storeTrouble is nil while the store answers.
 	storeTrouble atomic.Pointer[string]
+	// settings are the last that the node read. They stand in for those of a replica, if it has none that has caught up.
+	settings atomic.Pointer[tampv1.Settings]
 }
 
 func (w *watch) describe(status *tampv1.NodeStatus) {
-	status.StartedUnixMs = w.startedMs.Load()
+	status.StartedUnixMs, status.Settings = w.startedMs.Load(), cmp.Or(status.Settings, w.settings.Load())
 	if trouble := w.storeTrouble.Load(); trouble != nil {
 		status.Warnings = append(status.Warnings, "cannot use the store: "+*trouble)
 	}
@@ -91,7 +94,7 @@ func (s *Service) probeStore(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		settings := s.node.Status().GetSettings()
+		settings := cmp.Or(s.node.Settings(), s.watch.settings.Load())
 		if settings == nil {
 			continue
 		}

@@ -1230,7 +1230,7 @@ type NodeStatus struct {
 	Genesis *Genesis `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// This member's id, or 0 before init.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The settings now in force.
+	// Unless current_settings was asked for, they may be behind, and are unset while this node knows none. Unset never means that there is no store.
 	Settings *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The shards of which this node holds a replica.
 	Shards []*ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`

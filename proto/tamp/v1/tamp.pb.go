@@ -2163,9 +2163,11 @@ type StatusRequest struct {
 	// With detail: a table to diagnose.
 	Table string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// Also give this node's own readings of the cluster. Members ask each other for them.
-	History       bool `protobuf:"varint,120,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History bool `protobuf:"varint,120,opt,name=history,proto3" json:"history,omitempty"`
+	// Give the settings with every change that was acknowledged before the call, or fail. That needs a shard with a leader.
+	CurrentSettings bool `protobuf:"varint,200,opt,name=current_settings,json=currentSettings,proto3" json:"current_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -2215,6 +2217,13 @@ func (x *StatusRequest) GetTable() string {
 func (x *StatusRequest) GetHistory() bool {
 	if x != nil {
 		return x.History
+	}
+	return false
+}
+
+func (x *StatusRequest) GetCurrentSettings() bool {
+	if x != nil {
+		return x.CurrentSettings
 	}
 	return false
 }
@@ -2436,11 +2445,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
 	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
 	"\x0fOverrideRequest\x12(\n" +
-	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"W\n" +
+	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"\x83\x01\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
-	"\ahistory\x18x \x01(\bR\ahistory\"k\n" +
+	"\ahistory\x18x \x01(\bR\ahistory\x12*\n" +
+	"\x10current_settings\x18\xc8\x01 \x01(\bR\x0fcurrentSettings\"k\n" +
 	"\x0fOverviewRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12-\n" +
 	"\x10history_after_ms\x18x \x01(\x04H\x00R\x0ehistoryAfterMs\x88\x01\x01B\x13\n" +
