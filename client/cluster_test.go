@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"os"
@@ -64,6 +65,7 @@ func ingestText(ctx context.Context, c *client.Client, store *memstore.Store, pr
 	lines := strings.Fields(text)
 	file := &tampv1.File{
 		Path: ingest.Path("0.txt"), Bytes: uint64(len(text)), Rows: uint64(len(lines)), MinKey: []byte(lines[0]), MaxKey: []byte(lines[len(lines)-1]),
+		Checksum: new(crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli))),
 	}
 	store.SetObject(file.GetPath(), []byte(text))
 	_, err = ingest.CommitSequence(ctx, producer, sequence, &tampv1.Run{Partition: "eu", Files: []*tampv1.File{file}})
@@ -201,7 +203,7 @@ func TestRealFailoversAreHidden(t *testing.T) {
 	running.Wait()
 	audit()
 
-	err = ingestText(ctx, c, store, "0", acknowledged[0].Load(), "replayed\n")
+	err = ingestText(ctx, c, store, "0", acknowledged[0].Load(), fmt.Sprintf("0-%d\n", acknowledged[0].Load()))
 	if !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
 		t.Errorf("a replayed ingest gave %v, want duplicate", err)
 	}

@@ -34,8 +34,9 @@ func (in *Ingest) Commit(ctx context.Context, runs ...*tampv1.Run) (version uint
 }
 
 // CommitSequence is Commit for a writer that may crash and replay its input. A producer's sequence starts
-// at 1 and rises by 1. If another ingest has committed this one, the error is a duplicate verdict, and
-// nothing was added. [Client.Sequence] says where to resume.
+// at 1 and rises by 1. If another ingest has committed this one, nothing is added and this ingest is over. The error is
+// a duplicate verdict if that one had these rows, and "sequence used" if Tamp cannot tell: it compares the files' digests, or
+// else their checksums, with those of the producer's first and latest commits. [Client.Sequence] says where to resume.
 func (in *Ingest) CommitSequence(ctx context.Context, producer string, sequence uint64, runs ...*tampv1.Run) (version uint64, err error) {
 	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: runs, Producer: producer, Sequence: sequence})
 }

@@ -56,8 +56,12 @@ def main() -> None:
         client.create_table("traffic", SCHEMA, sort_by=["host", "time"], policy={"fan_in": 4})
         done = 0 if args.replay else client.sequence("traffic", args.source)
         for batch in range(done + 1, args.batches + 1):
-            result = client.append("traffic", events(args.source, batch), producer=args.source, sequence=batch)
-            print(args.source, batch, "duplicate" if result.duplicate else "added", flush=True)
+            rows = events(args.source, batch)
+            try:
+                duplicate = client.append("traffic", rows, producer=args.source, sequence=batch).duplicate
+            except tamp.SequenceUsedError:
+                duplicate = True  # Tamp cannot tell, but here a number always gives the same rows.
+            print(args.source, batch, "duplicate" if duplicate else "added", flush=True)
 
 
 if __name__ == "__main__":

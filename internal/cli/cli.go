@@ -14,7 +14,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type commands struct {
@@ -82,6 +84,9 @@ func Main() {
 	fmt.Fprintln(os.Stderr, "tamp:", printableLines(err.Error()))
 	if errors.As(err, &usageError{}) {
 		os.Exit(2)
+	}
+	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
+		os.Exit(3) // A script that knows that it is replaying goes on.
 	}
 	os.Exit(1)
 }

@@ -205,7 +205,8 @@ func (r *tableRestore) fill(ctx context.Context, out *console, producer string, 
 	for sequence := committed + 1; sequence <= uint64(len(batches)); sequence++ {
 		for try := 1; ; try++ {
 			err := r.copyBatch(ctx, store, producer, sequence, batches[sequence-1], bar)
-			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+			// The producer is this restore's own, so a sequence always has the same rows.
+			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
 				break
 			}
 			if try == restoreTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {

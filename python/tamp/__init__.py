@@ -2,7 +2,7 @@
 
 from ._cells import windows_of
 from ._client import Client
-from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError
+from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._flush import Append, Appended, FlushError
 from ._follow import Follower
 from ._snapshot import File, Snapshot
@@ -19,6 +19,7 @@ __all__ = [
     "Follower",
     "NoVerdictError",
     "RefusedError",
+    "SequenceUsedError",
     "Snapshot",
     "windows_of",
 ]

@@ -144,6 +144,7 @@ class Client:
 
         partition and window are each one value, or a column with one for each row, such as windows_of makes.
         With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
+        One that Tamp cannot compare with the original raises SequenceUsedError.
         """
         return self._commit(
             Append(table, rows, producer=producer, sequence=sequence, partition=partition, window=window)

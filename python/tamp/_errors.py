@@ -14,6 +14,13 @@ class ConflictError(Error):
     """A cell was written to after it was read, so it was not replaced. Read it again, and start over."""
 
 
+class SequenceUsedError(Error):
+    """The producer has committed this sequence before, and Tamp cannot tell whether it did so with these rows.
+
+    A writer that knows that it is replaying goes on to its next sequence.
+    """
+
+
 class RefusedError(Error):
     """The cluster did not carry out the call. code is the API's, such as NOT_FOUND, EXISTS or DENIED."""
 

@@ -11,7 +11,7 @@ from typing import TypeVar
 import pyarrow as pa
 
 from ._cells import Partitions, Windows
-from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError
+from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
 
@@ -46,7 +46,7 @@ class Append:
 
 @dataclass(frozen=True)
 class Appended:
-    """version is the first that has the rows. It is None for a duplicate, which added nothing."""
+    """version is the first that has the rows. It is None for a duplicate: these rows were added before."""
 
     version: int | None
 
@@ -205,6 +205,10 @@ def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
             return Appended(int(verdict["version"]))
         case "DUPLICATE":
             return Appended(None)
+        case "SEQUENCE_USED":
+            return SequenceUsedError(
+                f"sequence {part.append.sequence} of {part.append.producer!r}: {verdict['reason']}"
+            )
         case "LATE" if part.leases < _MAX_LEASES:
             return None  # That lease can never commit, so another cannot double the rows.
         case "LATE":

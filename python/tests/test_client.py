@@ -41,6 +41,19 @@ def test_a_replayed_append_adds_nothing(client: tamp.Client, events: str) -> Non
     assert (client.sequence(events, "a&b"), count(client, events)) == (1, 2)
 
 
+def test_other_rows_under_a_used_sequence_are_an_error(client: tamp.Client, events: str) -> None:
+    for sequence in range(1, 36):
+        client.append(events, ROWS, producer="p", sequence=sequence)
+    others = pa.table({"k": [2, 1], "v": ["x", "y"]})
+    for sequence, rows in (35, others), (2, others), (2, ROWS):
+        with pytest.raises(tamp.SequenceUsedError, match="cannot tell"):
+            client.append(events, rows, producer="p", sequence=sequence)
+    with pytest.raises(tamp.RefusedError, match="other cells"):
+        client.append(events, ROWS, producer="p", sequence=35, window=1)
+    assert client.append(events, ROWS, producer="p", sequence=35).duplicate
+    assert count(client, events) == 70
+
+
 def test_an_empty_batch_uses_up_its_sequence(client: tamp.Client, events: str) -> None:
     assert not client.append(events, ROWS.slice(0, 0), producer="p", sequence=1).duplicate
     client.append(events, ROWS, producer="p", sequence=2)

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -10,10 +12,8 @@ import (
 func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)
 	switch {
-	case earlier.end() == endCommitted && earlier.fingerprint != result.Fingerprint:
-		return invalid("the token was already committed with other outputs")
 	case l == nil:
-		return answer
+		return cmp.Or(earlier.answerTo(result), answer)
 	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
 		return invalid("a pin has nothing to commit")
 	case result.Rare.GetFault() != "":
@@ -35,7 +35,11 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if fault != nil {
 		return fault
 	}
-	c.closeLease(l, committedVerdict(l.table.version, result.Fingerprint))
+	fingerprint := result.Fingerprint
+	if c.AtLevel2() {
+		fingerprint = wholeFingerprint(result)
+	}
+	c.closeLease(l, committedVerdict(l.table.version, fingerprint))
 	if c.replaying {
 		return nil
 	}

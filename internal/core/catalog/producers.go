@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
-	"fmt"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,7 +15,7 @@ import (
 // already taken adds nothing, so its rows are lost unless it really is a replay. Two mistakes make it something
 // else: two writers that share a name repeat each other's recent numbers, and one that has lost its count starts again
 // at 1. So the first and the recent commits are remembered, and a replay of one must match. Remembering all would take
-// memory without bound.
+// memory without bound, so a repeat that cannot be compared is told just that, and never that its rows are saved.
 type producer struct {
 	sequence uint64
 	// Packed summaries: of commit 1, and of the latest commits, newest first. Those that an import or the first
@@ -31,14 +29,6 @@ const maxProducers = 100_000
 // rememberedCommits is how many of a producer's latest commits a replay is compared with.
 const rememberedCommits = 32
 
-// A summary is what a replay has in common with its original, whatever the names and the number of their files.
-// It is packed as its flags, its rows, and the low half of each digest that the flags name.
-type summary struct {
-	has                  runstore.FileFlags
-	rows                 uint64
-	digest, columnDigest uint32
-}
-
 func newProducers() *btree.Map[string, producer] { return btree.NewMap[string, producer](0) }
 
 func (t *tableState) setProducer(name string, p producer) {
@@ -49,61 +39,16 @@ func (t *tableState) setProducer(name string, p producer) {
 	t.producerSum += mix(hash, p.sequence)
 }
 
-func summaryOf(packed string) summary {
-	sum := sumRuns(packed)
-	return summary{^sum.lacking & (runstore.HasDigest | runstore.HasColumnDigest), sum.rows, uint32(sum.digest), uint32(sum.columnDigest)}
-}
-
-func (s summary) append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, byte(s.has)), s.rows)
-	if s.has&runstore.HasDigest != 0 {
-		b = binary.LittleEndian.AppendUint32(b, s.digest)
-	}
-	if s.has&runstore.HasColumnDigest != 0 {
-		b = binary.LittleEndian.AppendUint32(b, s.columnDigest)
-	}
-	return b
-}
-
-func readSummary(r *runstore.Reader) summary {
-	s := summary{has: runstore.FileFlags(r.Uvarint()), rows: r.Uvarint()}
-	if s.has&runstore.HasDigest != 0 {
-		s.digest = r.Fixed32()
-	}
-	if s.has&runstore.HasColumnDigest != 0 {
-		s.columnDigest = r.Fixed32()
-	}
-	return s
-}
-
-// skipSummaries returns what follows the first n of some packed summaries.
-func skipSummaries(packed string, n uint64) string {
-	r := runstore.NewReader(packed)
-	for ; n > 0 && r.More(); n-- {
-		readSummary(&r)
-	}
-	return r.Rest()
-}
-
-// differenceOf says how a replay of a committed sequence differs from its original, or "" if it does not or
-// the original is forgotten.
-func (p producer) differenceOf(sequence uint64, replay summary) string {
+// compare holds a replay of a committed sequence against its original. One that is forgotten neither differs nor is alike.
+func (p producer) compare(sequence uint64, replay summary) (difference string, alike bool) {
 	packed := p.first
 	if sequence > 1 {
 		packed = skipSummaries(p.recent, p.sequence-sequence)
 	}
 	if packed == "" {
-		return ""
+		return "", false
 	}
-	original := readSummary(new(runstore.NewReader(packed)))
-	switch both := replay.has & original.has; {
-	case replay.rows != original.rows:
-		return fmt.Sprintf("%d rows, and this has %d", original.rows, replay.rows)
-	case both&runstore.HasDigest != 0 && replay.digest != original.digest,
-		both&runstore.HasColumnDigest != 0 && replay.columnDigest != original.columnDigest:
-		return "other rows than these"
-	}
-	return ""
+	return readSummary(new(runstore.NewReader(packed))).compare(replay)
 }
 
 // judgeSequence returns nil if a result has no producer or is its producer's next, and otherwise the answer.
@@ -121,15 +66,20 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	case sequence == p.sequence+1:
 		return nil
 	}
-	if difference := p.differenceOf(sequence, summaryOf(req.Runs)); difference != "" {
+	difference, alike := p.compare(sequence, c.summaryOf(req))
+	if difference != "" {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	c.closeLease(l, duplicateVerdict)
-	return duplicateVerdict.outcome()
+	v := duplicateVerdict
+	if c.AtLevel2() {
+		v = repeatVerdict(alike, wholeFingerprint(req))
+	}
+	c.closeLease(l, v)
+	return v.outcome()
 }
 
 // advanceProducer records a result that is about to commit.
@@ -139,7 +89,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 	}
 	p, _ := t.producers.Get(req.Producer)
 	kept := strings.TrimSuffix(p.recent, skipSummaries(p.recent, rememberedCommits-1))
-	c.buf = append(summaryOf(req.Runs).append(c.buf[:0]), kept...)
+	c.buf = append(c.summaryOf(req).append(c.buf[:0]), kept...)
 	p.sequence, p.recent = req.Sequence, string(c.buf)
 	if p.sequence == 1 {
 		p.first = p.recent

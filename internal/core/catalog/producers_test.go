@@ -3,8 +3,133 @@ package catalog
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+const (
+	committedKind = tampv1.VerdictKind_VERDICT_KIND_COMMITTED
+	alreadyKind   = tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
+	invalidKind   = tampv1.VerdictKind_VERDICT_KIND_INVALID
+	duplicateKind = tampv1.VerdictKind_VERDICT_KIND_DUPLICATE
+	usedKind      = tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
+	lateKind      = tampv1.VerdictKind_VERDICT_KIND_LATE
+)
+
+func (c *backedUp) wantVerdict(t *testing.T, what string, req *tampv1.CommitRequest, want tampv1.VerdictKind) {
+	t.Helper()
+	if got := c.do(commitOf(req)).GetVerdict(); got.GetKind() != want {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+	c.Catalog = reloaded(t, c.Catalog)
+}
+
+// step returns a new ingest's result for producer p, with a run of one row for each partition.
+func (c *backedUp) step(sequence uint64, partitions string, describe func(i int, f *tampv1.File)) *tampv1.CommitRequest {
+	var cells []Cell
+	for _, p := range partitions {
+		cells = append(cells, Cell{Partition: string(p)})
+	}
+	req, _ := c.ingestInto(cells)
+	req.Producer, req.Sequence = "p", sequence
+	for i, run := range req.Runs {
+		describe(i, run.Files[0])
+	}
+	return req
+}
+
+func withDigests(values ...uint64) func(int, *tampv1.File) {
+	return func(i int, f *tampv1.File) { f.Digest = &values[i] }
+}
+
+func withChecksums(values ...uint32) func(int, *tampv1.File) {
+	return func(i int, f *tampv1.File) { f.Checksum = &values[i] }
+}
+
+func erasure(partition string) *tampv1.Replacement {
+	return &tampv1.Replacement{TableId: rules.MaxShards, Incarnation: 1, Cells: &tampv1.Cells{Partition: &partition}}
+}
+
+func TestOnlyAReplayThatIsKnownToBeAlikeIsADuplicate(t *testing.T) {
+	c := newBackedUp()
+	nothing := func(int, *tampv1.File) {}
+	erasing := func(partition string) *tampv1.CommitRequest {
+		req := c.step(5, "", nothing)
+		req.Replace = erasure(partition)
+		return req
+	}
+	c.wantVerdict(t, "digests", c.step(1, "ab", withDigests(1, 2)), committedKind)
+	c.wantVerdict(t, "the cells in another order", c.step(1, "ba", withDigests(2, 1)), duplicateKind)
+	c.wantVerdict(t, "another cell", c.step(1, "ac", withDigests(1, 2)), invalidKind)
+	c.wantVerdict(t, "rows that swap cells", c.step(1, "ab", withDigests(2, 1)), usedKind)
+	c.wantVerdict(t, "no digests", c.step(1, "ab", withChecksums(1, 2)), usedKind)
+
+	c.wantVerdict(t, "two runs of a cell", c.step(2, "aa", withDigests(1, 2)), committedKind)
+	c.wantVerdict(t, "the same runs", c.step(2, "aa", withDigests(1, 2)), duplicateKind)
+	c.wantVerdict(t, "the older as the newer", c.step(2, "aa", withDigests(2, 1)), usedKind)
+
+	c.wantVerdict(t, "checksums", c.step(3, "a", withChecksums(7)), committedKind)
+	c.wantVerdict(t, "the same bytes", c.step(3, "a", withChecksums(7)), duplicateKind)
+	c.wantVerdict(t, "other bytes", c.step(3, "a", withChecksums(8)), usedKind)
+
+	c.wantVerdict(t, "nothing to compare", c.step(4, "a", nothing), committedKind)
+	c.wantVerdict(t, "its repeat", c.step(4, "a", nothing), usedKind)
+
+	c.wantVerdict(t, "an erasure", erasing("x"), committedKind)
+	c.wantVerdict(t, "the same erasure", erasing("x"), duplicateKind)
+	c.wantVerdict(t, "another erasure", erasing("y"), invalidKind)
+	c.wantVerdict(t, "an empty batch", c.step(5, "", nothing), invalidKind)
+}
+
+func TestAClosedTokenAnswersForOnlyTheResultThatClosedIt(t *testing.T) {
+	c := newBackedUp()
+	changed := func(req *tampv1.CommitRequest, change func(*tampv1.CommitRequest)) *tampv1.CommitRequest {
+		req = proto.CloneOf(req)
+		change(req)
+		return req
+	}
+	next := func(req *tampv1.CommitRequest) { req.Sequence++ }
+	unnumbered := func(req *tampv1.CommitRequest) { req.Producer, req.Sequence = "", 0 }
+	first := c.step(1, "a", withDigests(1))
+	c.wantVerdict(t, "a step", first, committedKind)
+	c.wantVerdict(t, "its retry", first, alreadyKind)
+	c.wantVerdict(t, "the next step", changed(first, next), invalidKind)
+	c.wantVerdict(t, "no producer", changed(first, unnumbered), invalidKind)
+
+	for want, replay := range map[tampv1.VerdictKind]*tampv1.CommitRequest{duplicateKind: c.step(1, "a", withDigests(1)), usedKind: c.step(1, "a", withChecksums(1))} {
+		c.wantVerdict(t, "a replay", replay, want)
+		c.wantVerdict(t, "its retry", replay, want)
+		c.wantVerdict(t, "the next step", changed(replay, next), lateKind)
+		c.wantVerdict(t, "no producer", changed(replay, unnumbered), lateKind)
+		c.wantVerdict(t, "other rows", changed(replay, func(req *tampv1.CommitRequest) { req.Runs[0].Files[0].Rows++ }), lateKind)
+	}
+
+	erase, _ := c.ingestInto(nil)
+	erase.Replace = erasure("x")
+	c.wantVerdict(t, "an erasure", erase, committedKind)
+	c.wantVerdict(t, "its retry", erase, alreadyKind)
+	c.wantVerdict(t, "another erasure", changed(erase, func(req *tampv1.CommitRequest) { req.Replace = erasure("y") }), invalidKind)
+}
+
+func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
+	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	first, replay := c.step(1, "a", withDigests(1)), c.step(1, "a", withDigests(1))
+	c.wantVerdict(t, "a step", first, committedKind)
+	c.wantVerdict(t, "a replay", replay, duplicateKind)
+	replay.Sequence++
+	c.wantVerdict(t, "the next step under the replay's token", replay, lateKind)
+
+	c.do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
+	c.wantVerdict(t, "a retry after the upgrade", first, alreadyKind)
+	c.wantVerdict(t, "the next step", c.step(2, "a", withDigests(2)), committedKind)
+	c.wantVerdict(t, "other rows", c.step(1, "a", withDigests(2)), invalidKind)
+	c.wantVerdict(t, "rows whose cells are not remembered", c.step(1, "b", withDigests(1)), usedKind)
+	c.wantVerdict(t, "a replay of the next step", c.step(2, "a", withDigests(2)), duplicateKind)
+}
 
 func TestAReplayIsComparedWithTheFirstAndTheRecentCommits(t *testing.T) {
 	const last = rememberedCommits + 5
@@ -19,11 +144,11 @@ func TestAReplayIsComparedWithTheFirstAndTheRecentCommits(t *testing.T) {
 	}
 	c.Catalog = reloaded(t, c.Catalog)
 	for sequence := uint64(1); sequence <= last; sequence++ {
-		want := tampv1.VerdictKind_VERDICT_KIND_INVALID
+		wantSame, wantOther := duplicateKind, invalidKind
 		if sequence > 1 && sequence <= last-rememberedCommits {
-			want = tampv1.VerdictKind_VERDICT_KIND_DUPLICATE
+			wantSame, wantOther = usedKind, usedKind
 		}
-		if same, other := commit(sequence, sequence), commit(sequence, sequence+1); same != tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || other != want {
+		if same, other := commit(sequence, sequence), commit(sequence, sequence+1); same != wantSame || other != wantOther {
 			t.Errorf("sequence %d of %d is %v with its own rows, and %v with others", sequence, last, same, other)
 		}
 	}

@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -21,9 +23,13 @@ const (
 
 // A verdict is what is remembered of a closed lease.
 type verdict struct {
-	state       uint64 // The version, above endBits of end.
-	fingerprint uint64 // Of the committed outputs.
+	state uint64 // The version, above endBits of end. A duplicate has none, and may have uncompared there.
+	// Of the result that closed the lease: see wholeFingerprint. Level 1 kept only that of committed outputs.
+	fingerprint uint64
 }
+
+// uncompared marks an ingest whose sequence was used by a commit that it could not be compared with.
+const uncompared = 1<<endBits | uint64(endDuplicate)
 
 var (
 	lateVerdict      = verdict{state: uint64(endLate)}
@@ -34,10 +40,48 @@ func committedVerdict(version Version, fingerprint uint64) verdict {
 	return verdict{uint64(version)<<endBits | uint64(endCommitted), fingerprint}
 }
 
+// repeatVerdict is for a result whose sequence is already committed.
+func repeatVerdict(alike bool, fingerprint uint64) verdict {
+	if alike {
+		return verdict{uint64(endDuplicate), fingerprint}
+	}
+	return verdict{uncompared, fingerprint}
+}
+
+// wholeFingerprint covers all that a result asks for. The result's own covers only its files, so it is the same for all
+// that have none. This is stored, so how it is made must never change.
+func wholeFingerprint(req *wire.Result) uint64 {
+	if req.Rare != nil {
+		return identityOf(req)
+	}
+	return mix(req.Fingerprint, req.Sequence, xxhash.Sum64String(req.Producer))
+}
+
+// answerTo returns what a result hears whose token has closed, or nil if that is the token's own outcome.
+// To say "already committed" or "duplicate" of another result than the one that was judged would lose its rows.
+func (v verdict) answerTo(req *wire.Result) *wire.Outcome {
+	switch end := v.end(); {
+	case end != endCommitted && end != endDuplicate, v.fingerprint == wholeFingerprint(req):
+		return nil
+	case end == endCommitted && v.fingerprint == req.Fingerprint: // From level 1.
+		return nil
+	case end == endCommitted:
+		return invalid("the token was already committed with another result: begin another ingest")
+	case v.fingerprint == 0 && req.Producer == "": // Another attempt committed the job.
+		return nil
+	}
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, "the ingest ended when it repeated a sequence: begin another")
+}
+
 func (v verdict) end() end { return end(v.state & (1<<endBits - 1)) }
 
 // outcome is what a later call with the token hears.
 func (v verdict) outcome() *wire.Outcome {
+	if v.state == uncompared {
+		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED, 0,
+			"the producer has committed this sequence before, and Tamp cannot tell whether it did so with these rows. Nothing was added. "+
+				"If this is a replay, go on to the next sequence. Only rows that are new need a new one")
+	}
 	kind := [...]tampv1.VerdictKind{
 		endUnknown:   tampv1.VerdictKind_VERDICT_KIND_TOO_OLD,
 		endCommitted: tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED,

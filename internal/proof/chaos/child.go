@@ -205,7 +205,7 @@ func (c *child) produce(ctx context.Context, producer int) error {
 	// Starting one step early makes every restart replay something that has committed.
 	for step := max(committed, 1); sleep(ctx, c.Plan.due(producer, step)-time.Duration(c.history.now())); {
 		switch err := c.ingest(ctx, table, name, producer, step); {
-		case err == nil, client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):
+		case err == nil, client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE), client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED):
 			step++
 		case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE), client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_TOO_OLD):
 		case errors.As(err, new(*worker.StoreDownError)):

@@ -180,6 +180,13 @@ func TestEachRuleFires(t *testing.T) {
 			s.commit(old, late, s.output(old))
 		}},
 		{6, "verdict forgotten", func(s *script) { l := s.begin(); s.now += time.Minute; s.renew(l, tooOld) }},
+		{6, "false duplicate", func(s *script) {
+			s.produce(1, committed)
+			l := s.begin()
+			for sequence := range uint64(2) {
+				s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: []*tampv1.Run{s.file(l, 1)}, Producer: "p", Sequence: sequence + 1}), duplicate)
+			}
+		}},
 		{6, "input replayed", func(s *script) { s.produce(1, committed); s.produce(1, committed) }},
 		{6, "sequence skipped", func(s *script) { s.produce(1, committed); s.produce(3, committed) }},
 		{6, "sequence misread", func(s *script) {

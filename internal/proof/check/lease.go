@@ -14,6 +14,7 @@ const (
 	alreadyCommitted = tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 	invalid          = tampv1.VerdictKind_VERDICT_KIND_INVALID
 	duplicate        = tampv1.VerdictKind_VERDICT_KIND_DUPLICATE
+	sequenceUsed     = tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
 	late             = tampv1.VerdictKind_VERDICT_KIND_LATE
 	tooOld           = tampv1.VerdictKind_VERDICT_KIND_TOO_OLD
 	conflict         = tampv1.VerdictKind_VERDICT_KIND_CONFLICT
@@ -103,7 +104,8 @@ type use struct {
 }
 
 func (u use) saysCommitted() bool { return u.verdict == committed || u.verdict == alreadyCommitted }
-func (u use) saysLost() bool      { return u.verdict == late || u.verdict == duplicate }
+func (u use) saysLost() bool      { return u.verdict == late || u.saysBeaten() }
+func (u use) saysBeaten() bool    { return u.verdict == duplicate || u.verdict == sequenceUsed }
 
 func (c *Checker) lease(t *tampv1.Token) *lease {
 	key := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}
@@ -304,9 +306,9 @@ func (c *Checker) checkLost(l *lease, u use) {
 	if l.kind == attempt {
 		rivals = l.table.jobs[l.job]
 	}
-	for _, sent := range l.uses {
-		if l.kind == ingest && sent.result != nil && sent.sent < u.received {
-			rivals = append(rivals, l.table.sequences[sent.result.step]...)
+	for _, sent := range l.judgedBy(u) {
+		if l.kind == ingest {
+			rivals = append(rivals, l.table.sequences[sent.step]...)
 		}
 	}
 	beaten := slices.ContainsFunc(rivals, func(r *lease) bool { return r != l && r.result.first.sent < u.received })
@@ -315,13 +317,15 @@ func (c *Checker) checkLost(l *lease, u use) {
 	switch {
 	case l.acknowledged.answered():
 		c.violate(6, "commit denied", by(l.acknowledged, u.stamp), "%v committed at version %d, and got %v", l.token, l.version, u.verdict)
-	case u.verdict == duplicate && !beaten:
+	case u.saysBeaten() && !beaten:
 		c.violate(6, "false duplicate", by(u.stamp), "%v is called a duplicate, but no rival had sent a result", l.token)
-	case u.verdict == duplicate && l.kind == ingest && l.sentOnlyFalseReplays(u.received):
+	case u.verdict == duplicate && l.kind == ingest && l.answersOnlyFalseReplays(u):
 		c.violate(6, "false replay accepted", by(u.stamp), "%v is called a duplicate, but its step was committed with other rows", l.token)
 	case u.verdict == late && l.kind == attempt && winner != nil && winner.acknowledged.received < u.sent && u.received < l.table.dropSent:
 		c.violate(6, "missed duplicate", by(winner.acknowledged, u.stamp), "%v is called late, but %v committed its job", l.token, winner.token)
-	case l.givenUp <= u.received || u.verdict == duplicate && l.kind == ingest:
+	case l.givenUp <= u.received || u.saysBeaten() && l.kind == ingest:
+	case l.kind == ingest && slices.ContainsFunc(l.uses, func(o use) bool { return o.saysBeaten() && o.result != u.result && o.sent < u.received }):
+		// A duplicate ended the ingest, so any other result is late.
 	case u.received < expiry:
 		c.violate(7, "lease ended early", by(l.lastOpen, u.stamp), "%v got %v at %v, and was to last until %v", l.token, u.verdict, u.received, expiry)
 	case u.result != nil && u.result.flaw == "" && u.result.first.sent+transit < expiry &&

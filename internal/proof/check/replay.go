@@ -1,17 +1,23 @@
 package check
 
 import (
+	"maps"
 	"slices"
-	"time"
 )
 
-// A result that repeats its producer's first step, or one of so many of its latest, with other rows is no replay. It must be
-// called invalid, since "duplicate" would tell its writer that those rows are saved.
-const rememberedSteps = 32
-
+// A result that repeats a producer's step with other rows, or in other cells, is no replay. However old the step is, it must
+// not be called a duplicate, which would tell its writer that those rows are saved.
 func (r *result) differsFrom(other *result) bool {
 	a, b := totalOf(r.files), totalOf(other.files)
-	return a.rows != b.rows || a.digest.contradicts(b.digest)
+	return a.rows != b.rows || a.digest.contradicts(b.digest) || !maps.Equal(r.rowsByCell(), other.rowsByCell()) || (r.swap == nil) != (other.swap == nil)
+}
+
+func (r *result) rowsByCell() map[cellKey]uint64 {
+	rows := map[cellKey]uint64{}
+	for i, run := range r.runs {
+		rows[*r.cells[i]] += totalOf(run.files).rows
+	}
+	return rows
 }
 
 // mayBeFalseReplay reports whether another ingest may have committed a use's step, with other rows, before its answer.
@@ -21,16 +27,23 @@ func (t *table) mayBeFalseReplay(u use) bool {
 	})
 }
 
-// sentOnlyFalseReplays reports whether every result that the lease sent before a time certainly was one.
-func (l *lease) sentOnlyFalseReplays(before time.Duration) bool {
-	sentBefore := func(rival *lease) bool { return rival.result.first.sent < before }
-	return !slices.ContainsFunc(l.uses, func(u use) bool {
-		if u.result == nil || u.sent >= before {
-			return false
-		}
-		s := u.result.step
-		original := certainOf(l.table.sequences[s])
-		remembered := s.sequence == 1 || !slices.ContainsFunc(l.table.sequences[step{s.producer, s.sequence + rememberedSteps}], sentBefore)
-		return original == nil || !remembered || !u.result.differsFrom(original.result)
+// answersOnlyFalseReplays reports whether every result that a use's answer may speak of certainly was one.
+func (l *lease) answersOnlyFalseReplays(answered use) bool {
+	return !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
+		original := certainOf(l.table.sequences[r.step])
+		return original == nil || !r.differsFrom(original.result)
 	})
+}
+
+// judgedBy returns the results that a use's answer may speak of: a commit's own, or else any that was sent before it.
+func (l *lease) judgedBy(answered use) (results []*result) {
+	if answered.result != nil {
+		return []*result{answered.result}
+	}
+	for _, u := range l.uses {
+		if u.result != nil && u.sent < answered.received {
+			results = append(results, u.result)
+		}
+	}
+	return results
 }

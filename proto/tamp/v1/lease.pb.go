@@ -90,11 +90,11 @@ const (
 	VerdictKind_VERDICT_KIND_UNSPECIFIED VerdictKind = 0
 	// The result was applied by this call.
 	VerdictKind_VERDICT_KIND_COMMITTED VerdictKind = 1
-	// An earlier call committed this token. For a commit, it did so with these outputs.
+	// An earlier call committed this token. For a commit, it did so with this very result.
 	VerdictKind_VERDICT_KIND_ALREADY_COMMITTED VerdictKind = 2
 	// Nothing changed; see the reason. An open lease stays open.
 	VerdictKind_VERDICT_KIND_INVALID VerdictKind = 3
-	// Another attempt at the job, or another ingest with this producer and sequence, committed.
+	// Another attempt at the job committed, or another ingest did with this producer, sequence and rows. The lease is closed.
 	VerdictKind_VERDICT_KIND_DUPLICATE VerdictKind = 4
 	// The lease was closed by expiry, release or cancel. A release that works also gets this.
 	VerdictKind_VERDICT_KIND_LATE VerdictKind = 5
@@ -105,6 +105,9 @@ const (
 	// A cell that the commit would replace has changed since it was read. The reason names it. Nothing
 	// changed, and the lease stays open.
 	VerdictKind_VERDICT_KIND_CONFLICT VerdictKind = 8
+	// Another ingest committed this producer and sequence, and Tamp cannot tell whether it had these rows. Nothing
+	// changed, and the lease is closed. A writer that knows this for a replay goes on to its next sequence.
+	VerdictKind_VERDICT_KIND_SEQUENCE_USED VerdictKind = 9
 )
 
 // Enum value maps for VerdictKind.
@@ -119,6 +122,7 @@ var (
 		6: "VERDICT_KIND_TOO_OLD",
 		7: "VERDICT_KIND_RENEWED",
 		8: "VERDICT_KIND_CONFLICT",
+		9: "VERDICT_KIND_SEQUENCE_USED",
 	}
 	VerdictKind_value = map[string]int32{
 		"VERDICT_KIND_UNSPECIFIED":       0,
@@ -130,6 +134,7 @@ var (
 		"VERDICT_KIND_TOO_OLD":           6,
 		"VERDICT_KIND_RENEWED":           7,
 		"VERDICT_KIND_CONFLICT":          8,
+		"VERDICT_KIND_SEQUENCE_USED":     9,
 	}
 )
 
@@ -1494,7 +1499,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x14RELEASE_CAUSE_FAILED\x10\x02\x12\x1b\n" +
 	"\x17RELEASE_CAUSE_BAD_INPUT\x10\x03\x12\x1e\n" +
 	"\x1aRELEASE_CAUSE_WORKER_FAULT\x10F\x12\"\n" +
-	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\x87\x02\n" +
+	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\xa7\x02\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16VERDICT_KIND_COMMITTED\x10\x01\x12\"\n" +
@@ -1504,7 +1509,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x11VERDICT_KIND_LATE\x10\x05\x12\x18\n" +
 	"\x14VERDICT_KIND_TOO_OLD\x10\x06\x12\x18\n" +
 	"\x14VERDICT_KIND_RENEWED\x10\a\x12\x19\n" +
-	"\x15VERDICT_KIND_CONFLICT\x10\b*\x87\x02\n" +
+	"\x15VERDICT_KIND_CONFLICT\x10\b\x12\x1e\n" +
+	"\x1aVERDICT_KIND_SEQUENCE_USED\x10\t*\x87\x02\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_CODE_BAD_REQUEST\x10\x01\x12\x1a\n" +
