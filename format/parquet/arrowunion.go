@@ -32,10 +32,12 @@ func (n *node) unionArrowField(inputs []*node, padded bool) arrow.Field {
 	}
 	field := arrow.Field{Name: n.Name, Nullable: n.repetition() == footer.Optional, Metadata: kept.toArrow()}
 	switch inner := n.contents(); {
+	case n.isLeaf() && n.Type.V == footer.Int96:
+		field.Type = unionInt96(inputs)
 	case n.isLeaf():
 		field.Type = n.unionArrowLeaf(types)
 	case len(inner) == 1:
-		field.Type = unionArrowList(types, *inner[0].arrow, padded)
+		field.Type = unionArrowList(types, *inner[0].arrow, padded || slices.ContainsFunc(inputs, func(n *node) bool { return n.found.nulls }))
 	case len(inner) == 2:
 		field.Type = unionArrowMap(types, *inner[0].arrow, *inner[1].arrow)
 	default:
@@ -88,7 +90,7 @@ func valueTypes(types []arrow.DataType) (values []arrow.DataType) {
 	return values
 }
 
-func unionArrowList(types []arrow.DataType, item arrow.Field, padded bool) arrow.DataType {
+func unionArrowList(types []arrow.DataType, item arrow.Field, hasNulls bool) arrow.DataType {
 	if first, ok := types[0].(arrow.ListLikeType); ok {
 		item.Name = first.ElemField().Name
 	}
@@ -96,7 +98,7 @@ func unionArrowList(types []arrow.DataType, item arrow.Field, padded bool) arrow
 		switch first := types[0].(type) {
 		case *arrow.FixedSizeListType:
 			// pyarrow cannot read a null in a list of fixed size.
-			if !padded && !slices.ContainsFunc(types, func(t arrow.DataType) bool { return t.(*arrow.FixedSizeListType).Len() != first.Len() }) {
+			if !hasNulls && !slices.ContainsFunc(types, func(t arrow.DataType) bool { return t.(*arrow.FixedSizeListType).Len() != first.Len() }) {
 				return arrow.FixedSizeListOfField(first.Len(), item)
 			}
 		case *arrow.ListViewType:

@@ -30,14 +30,19 @@ func (n *node) enumValues() string {
 	return cmp.Or(n.arrowMetadata(polarsEnumKey), n.arrowMetadata(olderPolarsEnumKey))
 }
 
+// isCategorical reports whether Arrow's readers read a leaf into a dictionary. They restore only those of byte arrays.
+func (n *node) isCategorical() bool {
+	return n.arrow != nil && n.Type.V == footer.ByteArray && n.arrow.Type.ID() == arrow.DICTIONARY
+}
+
+// isPolarsCategorical reports whether polars reads a leaf as one of its own Categoricals, which it can only from codes.
+func (n *node) isPolarsCategorical() bool {
+	return n.isCategorical() && slices.ContainsFunc(n.arrow.Metadata.Keys(), func(key string) bool { return strings.HasPrefix(key, "_PL_CATEGORICAL") })
+}
+
 // hasOrderedCategories reports whether Arrow's readers take the order of a leaf's values from its dictionary pages.
-// They restore dictionaries only of byte arrays.
 func (n *node) hasOrderedCategories() bool {
-	if n.arrow == nil || n.Type.V != footer.ByteArray {
-		return false
-	}
-	dictionary, ok := n.arrow.Type.(*arrow.DictionaryType)
-	return ok && dictionary.Ordered
+	return n.isCategorical() && n.arrow.Type.(*arrow.DictionaryType).Ordered
 }
 
 // readCategories finds the categories of each leaf whose values are ordered by them.

@@ -22,3 +22,10 @@ func ShrinkWindows() (restore func()) {
 	sizes.groupRows, sizes.windowRows, sizes.openReaderFactor = batchRows, 1, 0
 	return func() { sizes = before }
 }
+
+// ShrinkWeights makes row groups end at, and readers fail above, 1/1024 of the real weights.
+func ShrinkWeights() (restore func()) {
+	before := sizes
+	sizes.groupWeight, sizes.readableWeight = sizes.groupWeight>>10, sizes.readableWeight>>10
+	return func() { sizes = before }
+}

@@ -63,6 +63,15 @@ func mergeCase(t *testing.T, folder string) (refused int) {
 			t.Fatal(err)
 		}
 	}
+	// These inputs are as earlier releases left some outputs.
+	if err := tb.scanStrictly(t); (err != nil) != strings.HasPrefix(filepath.Base(folder), "unreadable") {
+		t.Errorf("a strict scan of the inputs gave %v", err)
+	}
+	defer func() {
+		if err := tb.scanStrictly(t); err != nil {
+			t.Error(err)
+		}
+	}()
 	tb.merge(t, min(2, len(tb.runs)))
 	for i, data := range tb.merge(t, len(tb.runs)) {
 		if err := os.WriteFile(filepath.Join(folder, fmt.Sprintf("out%d.parquet", i)), data, 0o600); err != nil {

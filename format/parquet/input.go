@@ -26,6 +26,8 @@ type input struct {
 	rows   int64
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
+	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.
+	distinctPerRow float64
 	// found gains the rows, keys and digest that a pass finds.
 	found *tampv1.File
 }

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"slices"
 
+	footer "github.com/parquet-go/parquet-go/format"
+
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -28,6 +30,10 @@ const (
 	listItemBytes = 100
 	// About what a chunk's part of a footer takes in memory.
 	chunkMetadataBytes = 700
+	// A dictionary of texts that are this long on average may grow to maxDictionaryRoom. It is held as it grows, and compressed.
+	longTextBytes     = 256
+	maxDictionaryRoom = 32 << 20
+	dictionaryCopies  = 3
 )
 
 // need is the memory that reading a file takes.
@@ -51,11 +57,17 @@ func (p *pass) survey(in *input) (n need, err error) {
 				return need{}, fmt.Errorf("reading column %q: %w", a.source.path, err)
 			}
 			most = max(most, cost.Memory)
+			items := in.chunk(group, a.source).NumValues
+			c.load.add(cost, items)
+			if c.plan.OnlyCodes {
+				in.distinctPerRow = max(in.distinctPerRow, float64(cost.Distinct(items))/float64(in.groups[group].NumRows))
+			}
 			// Batches are sized by averages. They must not take all of a large chunk if its large values lie together.
 			if cost.Bytes > passBytes {
 				in.densestRow = max(in.densestRow, cost.DensestValue*batchBytes/passBytes)
 			}
 		}
+		c.plan.Inputs.EndFile()
 		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
 		if slices.Contains(p.keys, c) {
 			n.inTurn += most
@@ -98,7 +110,27 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	}
 	p.maxItems = j.maxItems()
 	// A small job needs only a few copies of its own values.
-	return j.task.ReserveMemory(j.ctx, readers+2*chunks*chunkMetadataBytes+min(passBytes, max(16*decoded, 0)))
+	return j.task.ReserveMemory(j.ctx, readers+j.planDictionaries(p)+2*chunks*chunkMetadataBytes+min(passBytes, max(16*decoded, 0)))
+}
+
+// planDictionaries gives long texts that repeat the room that they had in the inputs, since they would otherwise be
+// spelled out in every row. It returns the memory that the outputs' dictionaries take beyond the usual.
+func (j *job) planDictionaries(p *pass) (memory int64) {
+	for _, c := range p.columns {
+		l := &c.load
+		room := min(l.dictionaries, l.largestDictionary*int64(len(j.runs)))
+		switch {
+		case c.plan.OnlyCodes:
+			room = min(room+l.spelled, codedDictionaryBytes)
+		case c.leaf.Type.V == footer.ByteArray && l.codes >= 2*l.entries && (l.dictionaries >= longTextBytes*l.entries || l.largestDictionary > smallReaderBytes/2):
+			room = min(room+1, maxDictionaryRoom, j.task.MemoryLimit()/16)
+			c.plan.DictionaryRoom = int(room)
+		default:
+			continue
+		}
+		memory = max(memory, dictionaryCopies*room)
+	}
+	return memory
 }
 
 func (j *job) maxItems() int { return int(min(j.task.MemoryLimit()/listItemBytes, math.MaxInt32)) }

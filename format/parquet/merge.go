@@ -131,6 +131,9 @@ func (j *job) outputSchema() (*schema, error) {
 	for i, in := range distinct {
 		schemas[i] = in.schema
 	}
+	if err := j.inspectValues(); err != nil {
+		return nil, err
+	}
 	s, err := union(schemas)
 	for i := 0; i < len(distinct) && err == nil; i++ {
 		err = distinct[i].blame(checkKept(schemas[i], s))
@@ -146,6 +149,12 @@ func (j *job) merge(p *pass) error {
 	// An upload reads the output's pages, so it ends first.
 	defer j.uploader.Close()
 	p.progress = j.task.Progress
+	if err := p.weigh(); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(p.schema.leaves, func(n *node) bool { return n.isCategorical() && n.isNested() }) {
+		out.oneGroupPerFile, out.groupBytes = true, min(out.groupBytes*groupsPerFile, maxGroupBytes)
+	}
 	if err := p.run(); err != nil {
 		return err
 	}

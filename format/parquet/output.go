@@ -36,6 +36,8 @@ type output struct {
 	finished func(writtenFile) error
 
 	groupBytes int64
+	// oneGroupPerFile is for nested categories, of which pyarrow cannot read several row groups at once.
+	oneGroupPerFile bool
 	// written and estimated are totals of the groups so far, and correct the estimates of later ones.
 	written, estimated float64
 
@@ -43,8 +45,9 @@ type output struct {
 	pages   *worker.Scratch
 	earlier []*worker.Scratch
 	// groups are the open file's.
-	groups    []storedGroup
-	fileBytes int64
+	groups       []storedGroup
+	fileBytes    int64
+	nestedWeight int64
 }
 
 type storedGroup struct {
@@ -98,15 +101,16 @@ func (g *rowGroup) size() (size int64) {
 func (o *output) addWindow(groups []*rowGroup) error {
 	for _, group := range groups {
 		size := group.size()
+		isUnreadable := o.oneGroupPerFile || o.nestedWeight+group.heft.nested > groupWeightsPerFile*sizes.groupWeight
 		// The file ends on whichever side of the group is nearer its target.
-		if o.ledger.EndsBefore(group.minKey, uint64(o.fileBytes+size/2)) {
+		if o.ledger.EndsBefore(group.minKey, uint64(o.fileBytes+size/2)) || isUnreadable && !group.splitsKey {
 			if err := o.endFile(false); err != nil {
 				return err
 			}
 		}
 		o.ledger.Keep(group.minKey, group.maxKey, merging.Sum{Rows: uint64(group.rows), Digest: group.digest})
 		o.ledger.Drop(merging.Overwritten, group.overwritten)
-		group.batches = nil
+		group.batches, o.nestedWeight = nil, o.nestedWeight+group.heft.nested
 		o.groups, o.fileBytes = append(o.groups, storedGroup{group, o.pages}), o.fileBytes+size
 		o.written, o.estimated = o.written+float64(size), o.estimated+group.estimate
 	}
@@ -125,7 +129,7 @@ func (o *output) endFile(isLast bool) error {
 		return err
 	}
 	earlier := o.earlier
-	o.earlier, o.groups, o.fileBytes = nil, nil, 0
+	o.earlier, o.groups, o.fileBytes, o.nestedWeight = nil, nil, 0, 0
 	return o.finished(writtenFile{file, io.NewSectionReader(data, 0, data.size), func() { closeAll(earlier) }, isLast})
 }
 

@@ -1,11 +1,14 @@
 package parquet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow"
 )
 
 // pandasKey is the metadata from which pandas restores a frame's index and its own types.
@@ -27,17 +30,21 @@ func (s *schema) checkPandasIndex() error {
 // unionPandas describes the columns on which the inputs agree. pandas reads any other by its Arrow type.
 func unionPandas(out keyValues, inputs []*schema) keyValues {
 	frames, first := objectsOf(inputs, pandasKey)
-	if first == nil {
-		return out
-	}
 	names, entries := columnEntries(inputs, func(s *schema) map[string]object {
 		return objectsByName(listAt(s.allMetadata().object(pandasKey), "columns"), "field_name")
 	})
 	described := []any{}
 	for _, name := range names {
-		if entry := unionPandasColumn(entries[name], len(entries[name]) == len(inputs)); entry != nil {
+		entry := unionPandasColumn(entries[name], len(entries[name]) == len(inputs))
+		if entry = keepExact(entry, name, inputs); entry != nil {
 			described = append(described, entry)
 		}
+	}
+	if first == nil && len(described) == 0 {
+		return out
+	}
+	if first == nil {
+		first = object{}
 	}
 	frame := maps.Clone(first)
 	frame["columns"], frame["index_columns"] = described, []any{}
@@ -86,4 +93,31 @@ func unionPandasColumn(entries []object, inEveryInput bool) object {
 		return entries[0]
 	}
 	return nil
+}
+
+// keepExact has pandas read a column of 64-bit integers that may have nulls as integers. Floats would round the values of
+// an input that had no nulls. entry may be nil.
+func keepExact(entry object, name string, inputs []*schema) object {
+	var kind arrow.DataType
+	nulls := false
+	for _, input := range inputs {
+		n := input.column(name)
+		if n == nil || n.untyped() {
+			nulls = true
+			continue
+		}
+		if !n.isLeaf() || n.maxRepetition > 0 || n.extensionMark() != "" {
+			return entry
+		}
+		kind, nulls = cmp.Or(n.arrowValueType(), n.arrowLeafType()), nulls || n.found.nulls
+	}
+	numpy, _ := entry["numpy_type"].(string)
+	if !nulls || kind == nil || kind.ID() != arrow.INT64 && kind.ID() != arrow.UINT64 || nullableInteger.MatchString(numpy) {
+		return entry
+	}
+	exact := object{"name": name, "field_name": name, "pandas_type": kind.Name(), "numpy_type": nullableName.Replace(kind.Name()), "metadata": nil}
+	if entry != nil {
+		exact["name"] = entry["name"]
+	}
+	return exact
 }

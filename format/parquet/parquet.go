@@ -11,6 +11,7 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,9 @@ func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described 
 		if err != nil {
 			return nil, err
 		}
+		if err := in.checkReadable(); err != nil {
+			return nil, err
+		}
 		checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
 		found.Checksum = &checksum
 		return found, err
@@ -119,7 +123,7 @@ func (c *codec) openNew(file io.ReaderAt, size int64) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.options.Admit(declared); err != nil {
+	if err := cmp.Or(in.checkNames(), c.options.Admit(declared)); err != nil {
 		return nil, err
 	}
 	if _, err := in.versionColumn(c.options.Version); err != nil {

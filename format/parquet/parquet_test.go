@@ -107,6 +107,11 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 	return outputs
 }
 
+// scanStrictly reads the table as "tamp verify --contents" does.
+func (tb *table) scanStrictly(t *testing.T) error {
+	return format.Scan(t.Context(), tb.store, parquet.Strict, tb.spec, tb.runs, func(*tampv1.Run, *format.Row) error { return nil })
+}
+
 func fileOf[T any](t fataler, rows ...T) []byte {
 	t.Helper()
 	return fileWith(t, rows, pq.MaxRowsPerRowGroup(100))

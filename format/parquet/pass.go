@@ -23,7 +23,9 @@ var sizes = struct {
 	groupRows, windowRows int
 	// Readers stay open between windows if that takes no more than this many times the memory.
 	openReaderFactor int64
-}{groupRows: 1 << 20, windowRows: 1<<20 - batchRows, openReaderFactor: 4}
+	// A row group also ends at groupWeight. pyarrow cannot read one that is over readableWeight.
+	groupWeight, readableWeight int64
+}{groupRows: 1 << 20, windowRows: 1<<20 - batchRows, openReaderFactor: 4, groupWeight: 512 << 20, readableWeight: 1<<31 - 2}
 
 // A pass merges runs, and checks each file's order and takes its digest on the way. With no output it only checks.
 //
@@ -34,9 +36,11 @@ type pass struct {
 	ctx context.Context
 	// progress may be nil.
 	progress func()
-	schema   *schema
-	runs     [][]*input
-	rule     merging.Rule
+	// reserve is set if the memory for reading a leaf by itself has not been reserved.
+	reserve func(context.Context, int64) (release func(), _ error)
+	schema  *schema
+	runs    [][]*input
+	rule    merging.Rule
 	// out may be nil.
 	out *output
 	// cuts are those above the keys so far. No row group spans one.
@@ -48,9 +52,11 @@ type pass struct {
 
 	// columns has all the leaves, and keys the sort columns, each once.
 	columns, keys []*passColumn
-	buffers       []*keyBuffer
-	bufferRows    int
-	sorter        sorter
+	// heavy has the leaves that have been weighed.
+	heavy      []*passColumn
+	buffers    []*keyBuffer
+	bufferRows int
+	sorter     sorter
 	// readers, one for each run, and writer serve the columns that are not keys, in turn.
 	readers []column.Reader
 	writer  column.Writer
@@ -74,6 +80,9 @@ type passColumn struct {
 	plan    column.Plan
 	cursors []cursor
 	writer  *column.Writer
+	load    load
+	// scales is nil unless the leaf is heavy.
+	scales map[*input]scale
 }
 
 // A batch is rows that follow each other in the output, and come from one stretch of each of some files.
@@ -95,6 +104,7 @@ type rowGroup struct {
 	rows    int64
 	// estimate is what its rows took in the inputs.
 	estimate       float64
+	heft           heft
 	minKey, maxKey []byte
 	// splitsKey is set if the row before has its first key, so that no file can begin with it.
 	splitsKey bool
@@ -116,7 +126,8 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	}
 	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.options.NewestWins}, readers: make([]column.Reader, len(runs))}
 	for _, leaf := range s.leaves {
-		c := &passColumn{hasher: newHasher(leaf), plan: column.Plan{Leaf: &leaf.stored, Categories: leaf.categories}, writer: &p.writer}
+		c := &passColumn{hasher: newHasher(leaf), writer: &p.writer}
+		c.plan = column.Plan{Leaf: &leaf.stored, Categories: leaf.categories, ReadAsDictionary: leaf.isCategorical(), OnlyCodes: leaf.isPolarsCategorical()}
 		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
 		p.columns = append(p.columns, c)
 	}
@@ -167,6 +178,11 @@ func (p *pass) chooseSizes() {
 		}
 	}
 	p.bufferRows = max(int(rows)/len(p.runs), 1)
+	for _, c := range p.heavy {
+		for _, s := range c.scales {
+			p.bufferRows = min(p.bufferRows, int(s.rowsWithin(sizes.groupWeight/int64(len(p.runs)))))
+		}
+	}
 	expected := min(total, int64(sizes.groupRows))
 	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
 }
@@ -235,6 +251,8 @@ func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey 
 		return true
 	case p.out == nil:
 		return false
+	case group.heft.plus(p.heftOfBatch()).isTooMuch():
+		return true
 	case splitsKey:
 		// A file can end only between two keys, so it is worth waiting a while for the next.
 		return p.out.isFull(group.estimate / 2)
@@ -275,6 +293,7 @@ func (p *pass) takeBatch(group *rowGroup) error {
 		}
 	}
 	rows := next.end - next.start
+	group.heft = group.heft.plus(p.heftOfBatch())
 	p.sorter.sortBatch(column.Extend(&p.orders, rows))
 	clear(column.Extend(&p.sums, rows))
 	next.kept = rows

@@ -293,7 +293,6 @@ func (n *node) show(plain []byte) any {
 			return v.Uint64()
 		}
 	case footer.Int96:
-		const julianDayOf1970 = 2440588
 		day := time.Unix((int64(binary.LittleEndian.Uint32(plain[8:]))-julianDayOf1970)*86400, 0)
 		return day.Add(time.Duration(binary.LittleEndian.Uint64(plain))).UTC().Format(localTime)
 	default:

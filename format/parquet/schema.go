@@ -48,6 +48,8 @@ type node struct {
 	stored column.Leaf
 	// categories is set for a leaf with ordered categories, once they have been read.
 	categories [][]byte
+	// found is what a job has seen of the node's values, in all its files that share the schema.
+	found traits
 }
 
 // nodeKey finds a node by its path. Paths alone are not unique, since a name may have a dot in it.

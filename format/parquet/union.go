@@ -112,12 +112,12 @@ func checkKept(input, output *schema) error {
 	for _, column := range input.root.children {
 		name := column.Name
 		if before[name] != "" && strings.Contains(column.text(), "LIST(") && !strings.Contains(output.column(name).text(), "LIST(") {
-			return fmt.Errorf("%w: its column %q must be a list of fixed size, which cannot be null for other files' rows", format.ErrUnsupported, name)
+			return fmt.Errorf("%w: its column %q must be a list of fixed size, which cannot be null in any file's rows", format.ErrUnsupported, name)
 		}
 		if before[name] != after[name] && !column.untyped() {
 			return fmt.Errorf("%w: beside the other inputs' columns, the mark of its column %q would change from %q to %q",
 				format.ErrUnsupported, name, before[name], after[name])
 		}
 	}
-	return nil
+	return checkTimesKept(input, output)
 }

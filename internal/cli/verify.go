@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/cli/verify"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,7 +34,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 			}
 		}}
 		if c.Contents {
-			config.Formats = formats
+			config.Formats = []format.Format{sstable.Format, parquet.Strict}
 		}
 		totals, err := verifyTables(ctx, conn, conn.node, config, c.Tables)
 		if err = errors.Join(err, printErr); err != nil {

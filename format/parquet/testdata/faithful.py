@@ -5,6 +5,7 @@ its own value of the sort column "k". A file named "refused" holds words that th
 "check FOLDER" compares the outputs with the inputs that were taken.
 """
 
+import contextlib
 import datetime as dt
 import json
 import random
@@ -153,6 +154,11 @@ def generated() -> list[Writer]:
                     "data_page_size": rng.choice([100, 10**6]),
                 }
                 options |= {"store_decimal_as_integer": rng.choice([True, False])}
+                if n > 1:
+                    flat = [
+                        f.name for f in table.schema if not f.type.num_fields and f.type not in (pa.bool_(), pa.null())
+                    ]
+                    options |= {"bloom_filter_options": {name: {"ndv": n} for name in flat}}
                 writers.append(arrow(table, write_batch_size=16, use_dictionary=rng.random() < 0.7, **options))
     return writers
 
@@ -175,9 +181,9 @@ def period(k: int, unit: str) -> Writer:
     return frame([k], v=pd.period_range("2024-03-05", periods=1, freq=unit))
 
 
-def tensor(k: int, *shape: int) -> Writer:
+def tensor(k: int, *shape: int, values: range | None = range(6)) -> Writer:
     kind = pa.fixed_shape_tensor(pa.int32(), shape)
-    return arrow(pa.table({"k": [k], "v": kind.wrap_array(pa.array([range(6)], kind.storage_type))}))
+    return arrow(pa.table({"k": [k], "v": kind.wrap_array(pa.array([values], kind.storage_type))}))
 
 
 def with_ids(k: int, name: str, field_id: int) -> Writer:
@@ -209,12 +215,78 @@ def spark(k: int, name: str, value: Any, version: str = "3.5.0", legacy: bool = 
     return write
 
 
+def urls(file: int, count: int) -> dict[str, Any]:
+    k = range(file * count, (file + 1) * count)
+    return {"k": k, "v": [f"/session/{i * 0x9E3779B97F4A7C15 % 2**64:016x}/page" for i in k]}
+
+
+def many_categories(file: int, **options: Any) -> Writer:
+    table = pa.table(urls(file, 15_000))
+    return arrow(table.set_column(1, "v", table["v"].dictionary_encode()), **options)
+
+
+def categorical(file: int) -> Writer:
+    writer: Writer = pl.DataFrame(urls(file, 15_000), schema_overrides={"v": pl.Categorical}).write_parquet
+    return writer
+
+
+def encoded(first: int, count: int, kind: Any, encoding: str) -> Writer:
+    k = pa.array(range(first, first + count))
+    values = k.cast(pa.decimal128(30, 0)) if kind == pa.decimal128(30, 0) else k.cast(kind)
+    return arrow(pa.table({"k": k, "v": values}), use_dictionary=False, column_encoding={"v": encoding})
+
+
+def odd_values(first: int, zeros: list[float], **options: Any) -> Writer:
+    """DuckDB probes a Bloom filter for each of these with other bytes than are stored."""
+    nan = struct.unpack("<d", struct.pack("<Q", 0xFFF8 << 48))[0]
+    columns = {"k": range(first, first + 2), "zero": zeros, "nan": [nan, 1.0], "id": [b"\x01\xff", b"abc"]}
+    return arrow(pa.table(columns), **options)
+
+
+def int96(k: int, time: Any, unit: str, zone: str | None = None) -> Writer:
+    table = pa.table({"k": [k], "v": pa.array([time], pa.timestamp(unit, zone))})
+    return arrow(table, use_deprecated_int96_timestamps=True)
+
+
+def columns(**values: Any) -> Writer:
+    return arrow(pa.table(values))
+
+
 def named_cases() -> dict[str, tuple[str, list[Writer]]]:
     """Gives the words of each case's refusal, if it has one, and its inputs."""
     old, hosts = dt.date(1000, 1, 1), [[f"web{i}-{j}" for j in range(100)] for i in range(3)]
     ids = pa.array([uuid.UUID(int=5).bytes], pa.uuid())
     pairs = pa.array([[1, 2]], pa.list_(pa.int64(), 2))
+    far, near, wide = dt.date(9999, 12, 31), 10**18, pa.decimal128(30, 0)
+    far_ms = (far - dt.date(1970, 1, 1)).days * 86_400_000
+    deltas = {"use_dictionary": False, "column_encoding": {"v": "DELTA_LENGTH_BYTE_ARRAY"}}
+    small = pl.DataFrame(urls(0, 5), schema_overrides={"v": pl.Categorical}).to_arrow()
+    usual = pa.table({"k": range(1000), "zero": [1.0] * 1000, "nan": [1.0] * 1000, "id": [b"abc"] * 1000})
     return {
+        "many-categories": ("", [many_categories(i) for i in range(4)]),
+        "plain-categories": ("", [many_categories(i, use_dictionary=False, compression="none") for i in range(2)]),
+        "polars-categoricals": ("", [categorical(i) for i in range(4)]),
+        "plain-texts": (
+            "",
+            [arrow(pa.table(urls(i, 5000)), use_dictionary=False, compression="none") for i in range(2)],
+        ),
+        "split-integers": (
+            "",
+            [encoded(0, 9000, pa.int64(), "BYTE_STREAM_SPLIT"), encoded(9000, 1, pa.int64(), "PLAIN")],
+        ),
+        "split-decimals": ("", [encoded(0, 9, wide, "BYTE_STREAM_SPLIT"), encoded(9, 1, wide, "PLAIN")]),
+        "delta-decimals": ("", [encoded(0, 9, wide, "DELTA_BYTE_ARRAY"), columns(k=[9])]),
+        "some-filters": ("", [by_duckdb(usual), odd_values(1000, [-0.0, 1.0])]),
+        "unreadable-categories": ("", [many_categories(i, **deltas) for i in range(2)]),
+        "unreadable-categoricals": ("", [arrow(pa.table(small), use_dictionary=False)]),
+        "unreadable-pairs": ("", [columns(k=[1], v=pairs), columns(k=[2], v=pa.array([None], pairs.type))]),
+        "null-tensor": ("cannot be null", [tensor(1, 2, 3), tensor(2, 2, 3, values=None)]),
+        "far-int96": ("", [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")]),
+        "fine-int96": ("", [int96(1, near // 1000, "us"), int96(2, near + 1, "ns")]),
+        "added-ids": ("", [columns(k=[1]), columns(k=[2], id=[2**60 + 1], s=["a"]), frame([3])]),
+        "added-ids-alone": ("", [columns(k=[1]), columns(k=[2], id=pa.array([2**63 + 1], pa.uint64()))]),
+        "null-ids": ("", [columns(k=[1, 2], id=[5, None]), columns(k=[3], id=[2**60 + 1])]),
+        "reserved-name": ("pyarrow", [columns(k=[1]), columns(k=[2], __filename=["a"])]),
         "categories": ("", [frame(range(i, 300, 3), v=pd.Categorical(hosts[i])) for i in range(3)]),
         "ordered": ("", [frame([0]), levels([1, 2], ["high", "low"]), levels([3, 4], ["mid", "low"])]),
         "other-orders": ("ordered 3;low", [levels([1], ["low"]), levels([2], ["low"], "high mid low")]),
@@ -303,8 +375,14 @@ def read_as_spark(path: Path) -> list[dict[str, Any]]:
     return [{n: (v, julian) if isinstance(v, dt.date) else v for n, v in row.items()} for row in rows]
 
 
+def read_as_categories(path: Path) -> list[dict[str, Any]]:
+    rows: list[dict[str, Any]] = pq.read_table(path, read_dictionary=pq.read_schema(path).names).to_pylist()
+    return rows
+
+
 READERS: dict[str, Callable[[Path], list[dict[str, Any]]]] = {
     "pyarrow": lambda path: pq.read_table(path).to_pylist(),
+    "pyarrow, into categories": read_as_categories,
     "pandas": read_pandas,
     "polars": lambda path: pl.read_parquet(path).to_dicts(),
     "duckdb": read_duckdb,
@@ -314,6 +392,53 @@ READERS: dict[str, Callable[[Path], list[dict[str, Any]]]] = {
 
 def rows_of(reader: str, paths: list[Path]) -> Rows:
     return {row["k"]: plain(row) for path in paths for row in READERS[reader](path)}
+
+
+def equal_in_duckdb(path: Path, name: str, value: Any) -> set[int]:
+    # A constant, and not a parameter, reaches the file's Bloom filters.
+    rows = duckdb.read_parquet(str(path))
+    if name not in rows.columns:
+        return set()
+    constant = duckdb.ConstantExpression(value) if not isinstance(value, float) else duckdb.SQLExpression(f"'{value}'")
+    return {k for (k,) in rows.filter(duckdb.ColumnExpression(name) == constant).select("k").fetchall()}
+
+
+def equal_in_polars(path: Path, name: str, value: Any) -> set[int]:
+    rows = pl.scan_parquet(path)
+    return (
+        set(rows.filter(pl.col(name) == value).select("k").collect()["k"]) if name in rows.collect_schema() else set()
+    )
+
+
+def equal_in_pyarrow(path: Path, name: str, value: Any) -> set[int]:
+    if name not in pq.read_schema(path).names:
+        return set()
+    return set(pq.read_table(path, columns=["k"], filters=[(name, "==", value)])["k"].to_pylist())
+
+
+def check_filters(inputs: list[Path], outputs: list[Path]) -> None:
+    """Seeks some values of each flat column. Statistics and Bloom filters must hide no row that an input gave."""
+    sought: dict[tuple[str, str], Any] = {}
+    # By an input's bounds, DuckDB may take a NaN to equal the other values.
+    nans: dict[str, set[int]] = {}
+    for path in inputs:
+        with contextlib.suppress(OSError, pa.ArrowException):
+            table = pq.read_table(path)
+            for name, column in zip(table.column_names, table.columns, strict=True):
+                if pa.types.is_floating(column.type):
+                    nans[name] = nans.get(name, set()) | set(table["k"].filter(column.is_nan()).to_pylist())
+                if not column.type.num_fields and not isinstance(column.type, pa.BaseExtensionType):
+                    for value in column.drop_null()[: 0 if name == "k" else 1].to_pylist():
+                        sought[name, repr(value)] = value + 0.0 if isinstance(value, float) else value
+    for (name, text), value in sought.items():
+        for equal in equal_in_duckdb, equal_in_polars, equal_in_pyarrow:
+            try:
+                want = {k for path in inputs for k in equal(path, name, value)}
+            except (Exception, pl.exceptions.PanicException):  # noqa: BLE001, S112
+                continue
+            got = {k for path in outputs for k in equal(path, name, value)}
+            want -= set() if text == "nan" else nans.get(name, set())
+            assert got >= want, f"{equal.__name__} lost the rows {want - got} that have {name} = {value!r}"
 
 
 def field_ids(paths: list[Path]) -> set[tuple[str, int]]:
@@ -326,14 +451,19 @@ def check(folder: Path) -> int:
     inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
     compared = 0
     for reader in READERS:
-        try:
-            want = rows_of(reader, inputs)
-        except (Exception, pl.exceptions.PanicException):  # noqa: BLE001, S112
+        want: Rows = {}
+        readable = 0
+        for path in inputs:
+            with contextlib.suppress(Exception, pl.exceptions.PanicException):
+                want |= rows_of(reader, [path])
+                readable += 1
+        if not readable and not folder.name.startswith("unreadable"):
             continue
-        got, compared = rows_of(reader, outputs), compared + 1
-        assert list(got) == sorted(want), reader
-        for k, row in got.items():
-            assert row == want[k], f"{reader} read {want[k]} from an input, and {row} from the output"
+        got, compared = rows_of(reader, outputs), compared + (readable == len(inputs))
+        assert readable < len(inputs) or list(got) == sorted(want), reader
+        for k, row in want.items():
+            assert got[k] == row, f"{reader} read {row} from an input, and {got[k]} from the output"
+    check_filters(inputs, outputs)
     assert field_ids(inputs) == field_ids(outputs)
     for output in outputs:
         metadata = pq.read_metadata(output).metadata or {}

@@ -1,6 +1,7 @@
 """Writes Parquet files with pyarrow and DuckDB, and checks what a merge made of them."""
 
 import datetime as dt
+import json
 import random
 import sys
 import uuid
@@ -206,7 +207,12 @@ def check(folder: Path) -> None:
         ), name
         assert "uid" in sort_by or same(got[name], want[name]), name
     # DuckDB's file has no owner, so the output, which has its rows too, must not name one.
-    assert (got.schema.metadata or {}) == ({} if folder.name == "mixed-columns" else want.schema.metadata or {})
+    metadata = dict(got.schema.metadata or {})
+    if b"pandas" not in (want.schema.metadata or {}):
+        # A merge adds only what keeps pandas from rounding integers beside nulls.
+        for column in json.loads(metadata.pop(b"pandas", "{}")).get("columns", []):
+            assert got[column["name"]].type == pa.type_for_alias(column["numpy_type"].lower())
+    assert metadata == ({} if folder.name == "mixed-columns" else want.schema.metadata or {})
     if not folder.name.startswith(("added", "mixed")):
         assert pq.ParquetFile(outputs[0]).schema.equals(pq.ParquetFile(inputs[0]).schema)
 

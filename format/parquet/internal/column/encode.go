@@ -12,15 +12,12 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 )
 
-// A column keeps an encoding of its inputs, or gets one of four that pyarrow, DuckDB, polars and Spark all read: plain,
-// dictionary, deltas for integers, or lengths as deltas for texts.
-// Byte-stream split is often the smallest for floats, but Spark's usual reader lacks
-// it, so it is only ever kept.
+// A column keeps an encoding that all its inputs have, or gets one of three that pyarrow, DuckDB, polars and Spark
+// read in every way: plain, dictionary, or deltas for integers.
 
 const (
-	// Encodings are compared on this many values, or on texts of this many bytes, if a chunk's first page has them.
+	// Encodings of numbers are compared on this many values, if a chunk's first page has them.
 	trialValues = 4096
-	trialBytes  = 64 << 10
 	// A dictionary costs several times the processor time of deltas, so it must save this part of the bytes.
 	dictionaryHandicap = 1.05
 )
@@ -32,18 +29,27 @@ func (p *Plan) followInputs() {
 	others := p.Inputs
 	others.values[footer.RLEDictionary] = 0
 	p.encoding, p.fallback = p.Inputs.usualEncoding(), others.usualEncoding()
-	// Inputs may store a decimal in other ways than the output does.
-	if !p.Leaf.allows(p.encoding) {
+	if !p.allows(p.encoding) {
 		p.encoding = footer.Plain
 	}
-	if !p.Leaf.allows(p.fallback) {
+	if !p.allows(p.fallback) {
 		p.fallback = footer.Plain
 	}
-	if p.Categories != nil {
+	if p.onlyCodes() {
 		p.encoding = footer.RLEDictionary
 	}
 	// A dictionary of texts is kept, since inputs that did not pay for one would have given it up.
-	p.decided = p.Leaf.Type == footer.Boolean || p.Leaf.HasTexts() && (p.encoding != footer.Plain || p.Leaf.Width > 0)
+	p.decided = p.Leaf.Type == footer.Boolean || p.Leaf.HasTexts()
+}
+
+func (p *Plan) onlyCodes() bool { return p.OnlyCodes || p.Categories != nil }
+
+func (p *Plan) allows(encoding footer.Encoding) bool {
+	if p.ReadAsDictionary && encoding != footer.Plain && encoding != footer.RLEDictionary {
+		return false
+	}
+	// Inputs may store a decimal in other ways than the output does.
+	return p.Leaf.allows(encoding) && p.Inputs.mayWrite(encoding)
 }
 
 func (l *Leaf) allows(encoding footer.Encoding) bool {
@@ -67,19 +73,18 @@ func (l *Leaf) allows(encoding footer.Encoding) bool {
 	}
 }
 
-// tryEncodings decides on the encoding that makes the least of the first values, in their merged order.
+// tryEncodings decides on the encoding that makes the least of the first numbers, in their merged order.
 func (w *Writer) tryEncodings() error {
-	if max(len(w.numbers), len(w.offsets)-1) < trialValues && w.offsets[len(w.offsets)-1] < trialBytes {
+	if len(w.numbers) < trialValues {
 		return nil
 	}
 	defer w.useEncoding()
 	plan, inputs := w.plan, &w.plan.Inputs
 	least := math.Inf(1)
 	for encoding, wanted := range [...]bool{
-		footer.Plain:                !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
-		footer.DeltaBinaryPacked:    w.leaf.hasIntegers(),
-		footer.DeltaLengthByteArray: w.leaf.HasTexts(),
-		footer.ByteStreamSplit:      inputs.uses(footer.ByteStreamSplit) && !w.leaf.HasTexts(),
+		footer.Plain:             !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
+		footer.DeltaBinaryPacked: w.leaf.hasIntegers(),
+		footer.ByteStreamSplit:   plan.allows(footer.ByteStreamSplit),
 	} {
 		if !wanted {
 			continue
@@ -93,7 +98,7 @@ func (w *Writer) tryEncodings() error {
 		}
 	}
 	plan.encoding, plan.decided = plan.fallback, true
-	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 || w.leaf.HasTexts() {
+	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 {
 		return nil
 	}
 	w.dictionary.reset(trialValues)
@@ -108,20 +113,13 @@ func (w *Writer) tryEncodings() error {
 	return err
 }
 
-func (w *Writer) bytesPerValue(encoding footer.Encoding) (_ float64, err error) {
+func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
 	w.page = w.page[:0]
-	n := trialValues
-	if w.leaf.HasTexts() {
-		n = min(n, len(w.offsets)-1)
-		err = w.encodeValues(encoding, w.offsets[:n+1])
-	} else {
-		err = w.encodeNumbers(w.numbers[:n], encoding)
-	}
-	if err != nil {
+	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
 		return 0, err
 	}
 	stored, err := compress(w.chunk.Metadata.Codec, &w.packed, w.page)
-	return float64(len(stored)) / float64(n), err
+	return float64(len(stored)) / trialValues, err
 }
 
 // encodePage sets w.page to the current page's levels and values.

@@ -1,6 +1,7 @@
 package column
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -12,18 +13,30 @@ import (
 // A filter has at least this many bits for each distinct value, which lets through about 1% of the others.
 const filterBitsPerValue = 10
 
-// filtersEveryValue holds if every input chunk had a Bloom filter. If only some had, the output has one where it has
-// only a dictionary's values, which is when DuckDB writes one.
-func (w *Writer) filtersEveryValue() bool {
+// hasFilter holds if every input chunk had a Bloom filter. Readers do not probe for every value with its stored bytes,
+// so a filter could hide rows that had none.
+func (w *Writer) hasFilter() bool {
 	return w.plan.Inputs.filters > 0 && w.plan.Inputs.filters == w.plan.Inputs.chunks
+}
+
+// unfilterable stands for the hash of a value that a reader may seek by other bits. A true hash of 0 only costs a filter.
+const unfilterable = 0
+
+// hasOtherBits reports whether a float is a NaN or -0.
+func (l *Leaf) hasOtherBits(number uint64) bool {
+	value := l.Float(number)
+	return math.IsNaN(value) || value == 0 && math.Signbit(value)
 }
 
 // appendHashes appends what a Bloom filter holds of each number: the XXH64 of its plain bytes.
 func (l *Leaf) appendHashes(hashes, numbers []uint64) []uint64 {
 	for _, number := range numbers {
-		if l.Width == 4 {
+		switch {
+		case l.Order == Floating && l.hasOtherBits(number):
+			hashes = append(hashes, unfilterable)
+		case l.Width == 4:
 			hashes = append(hashes, xxhash.Sum64Uint32(uint32(number)))
-		} else {
+		default:
 			hashes = append(hashes, xxhash.Sum64Uint64(number))
 		}
 	}
@@ -31,8 +44,7 @@ func (l *Leaf) appendHashes(hashes, numbers []uint64) []uint64 {
 }
 
 func (w *Writer) writeFilter() (err error) {
-	onlyCoded := w.encoding == footer.RLEDictionary && w.plan.Inputs.filters > 0
-	if w.leaf.Type == footer.Boolean || !onlyCoded && !w.filtersEveryValue() {
+	if w.leaf.Type == footer.Boolean || !w.hasFilter() {
 		return nil
 	}
 	if w.leaf.HasTexts() {
@@ -42,6 +54,9 @@ func (w *Writer) writeFilter() (err error) {
 	}
 	slices.Sort(w.hashes)
 	distinct := slices.Compact(w.hashes)
+	if len(distinct) > 0 && distinct[0] == unfilterable {
+		return nil
+	}
 	// Arrow's reader takes only a power of two.
 	blocks := max(bloom.NumSplitBlocksOf(int64(len(distinct)), filterBitsPerValue), 1)
 	filter := make(bloom.SplitBlockFilter, 1<<bits.Len(uint(blocks-1)))

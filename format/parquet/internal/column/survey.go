@@ -14,6 +14,8 @@ type Usage struct {
 	// The dictionaries' entries and stored bytes are totals.
 	chunks, filters, dictionaries int64
 	entries, dictionaryBytes      int64
+	// These have a bit for each encoding that the file being surveyed has, and that some file before it lacks.
+	inFile, notInAll uint32
 }
 
 // textBytes is the size of a Text and of a pointer to it.
@@ -26,6 +28,21 @@ type Cost struct {
 	// Bytes is the size of all the data pages once they are uncompressed, and DensestValue the most that a value takes
 	// on average in any one of them.
 	Bytes, DensestValue int64
+	// Codes counts the items that are codes of the dictionary. That has Entries entries, of Dictionary bytes in all.
+	Codes, Entries, Dictionary int64
+	// Spelled is at least the size of the values that are not codes, and DensestSpelled of one on average in any page.
+	Spelled, DensestSpelled int64
+	// Encodings has a bit for each that a data page has.
+	Encodings uint32
+}
+
+// Has reports whether a data page has the encoding.
+func (c Cost) Has(encoding footer.Encoding) bool { return c.Encodings>>encoding&1 != 0 }
+
+// Distinct is about the memory of a dictionary of all the values of a chunk of texts that has that many items.
+func (c Cost) Distinct(items int64) int64 {
+	used := min(c.Codes, c.Entries)
+	return c.Dictionary*used/max(c.Entries, 1) + c.Spelled + (used+max(items-c.Codes, 0))*textBytes
 }
 
 // Survey reads the headers of a chunk's pages, and adds them to u.
@@ -51,22 +68,45 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 		switch {
 		case pages.header.Type == footer.DictionaryPage:
 			dictionary = size + values*entryBytes
+			cost.Entries, cost.Dictionary = values, size
 			u.dictionaries, u.entries = u.dictionaries+1, u.entries+values
 			u.dictionaryBytes += int64(pages.header.CompressedPageSize)
 			continue
 		case isCoded(encoding):
-			encoding = footer.RLEDictionary
-		case encoding != footer.Plain:
-			size += size + 8*values // Such a page is decoded whole.
+			encoding, cost.Codes = footer.RLEDictionary, cost.Codes+values
+		default:
+			spelled := size
+			if encoding == footer.DeltaByteArray {
+				spelled = min(size*values, maxPageBytes) // Each value may repeat all of the one before.
+			}
+			cost.Spelled, cost.DensestSpelled = cost.Spelled+spelled, max(cost.DensestSpelled, spelled/max(values, 1))
+			if encoding != footer.Plain {
+				size += size + 8*values // Such a page is decoded whole.
+			}
 		}
 		cost.Bytes, cost.DensestValue = cost.Bytes+size, max(cost.DensestValue, size/max(values, 1))
 		if uint(encoding) < uint(len(u.values)) {
 			u.values[encoding] += values
+			cost.Encodings |= uint32(One(values > 0)) << encoding
 		}
 		largest = max(largest, size+values*int64(One(leaf.MaxDefinition > 0)+One(leaf.MaxRepetition > 0)))
 	}
-	cost.Memory = dictionary + largest + packed
+	cost.Memory, u.inFile = dictionary+largest+packed, u.inFile|cost.Encodings
 	return cost, nil
+}
+
+// EndFile follows the survey of a file's chunks, also if it lacks the column.
+func (u *Usage) EndFile() { u.inFile, u.notInAll = 0, u.notInAll|^u.inFile }
+
+// mayWrite reports whether every reader of any input can read an encoding. Each of the others is beyond some reader, for
+// some type, and that reader would lose the rows of the inputs that did not have it.
+func (u *Usage) mayWrite(encoding footer.Encoding) bool {
+	switch encoding {
+	case footer.Plain, footer.RLEDictionary, footer.RLE, footer.DeltaBinaryPacked:
+		return true
+	default:
+		return u.uses(encoding) && u.notInAll>>encoding&1 == 0
+	}
 }
 
 func (u *Usage) uses(encoding footer.Encoding) bool { return u.values[encoding] > 0 }

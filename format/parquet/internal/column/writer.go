@@ -29,6 +29,11 @@ type Plan struct {
 	Inputs Usage
 	// Categories, if not nil, are each chunk's dictionary. Arrow's readers take the order of the values from it.
 	Categories [][]byte
+	// ReadAsDictionary is set for texts that pyarrow reads into a dictionary, which it can only from codes or plain values.
+	// With OnlyCodes, a dictionary is never full.
+	ReadAsDictionary, OnlyCodes bool
+	// DictionaryRoom is a size that a dictionary of texts may reach however seldom its entries have been used so far.
+	DictionaryRoom int
 
 	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
 	encoding, fallback footer.Encoding
@@ -149,7 +154,7 @@ func (w *Writer) dictionaryIsFull() bool {
 	if w.leaf.HasTexts() && int64(entries*usesPerEntry) <= w.chunk.Metadata.NumValues+int64(w.items) {
 		limit = textDictionaryBytes
 	}
-	return w.encoding == footer.RLEDictionary && max(len(w.dictionary.data), entries*w.leaf.Width) >= limit && w.plan.Categories == nil
+	return w.encoding == footer.RLEDictionary && max(len(w.dictionary.data), entries*w.leaf.Width) >= max(limit, w.plan.DictionaryRoom) && !w.plan.onlyCodes()
 }
 
 func (w *Writer) add(v Vector) {
@@ -198,7 +203,7 @@ func (w *Writer) addTexts(texts []*Text) {
 	}
 	w.data = data
 	w.statistics.addTexts(data, w.offsets[first-1:])
-	if w.filtersEveryValue() {
+	if w.hasFilter() {
 		for _, text := range texts {
 			w.hashes = append(w.hashes, text.Hash)
 		}
@@ -249,7 +254,7 @@ func (w *Writer) endPage() error {
 	w.rows += int64(w.items - len(w.repetitions) + bytes.Count(w.repetitions, []byte{0}))
 	w.boundCodedTexts()
 	w.statistics.endPage(w.numbers, w.items, nulls)
-	if w.encoding != footer.RLEDictionary && w.filtersEveryValue() {
+	if w.encoding != footer.RLEDictionary && w.hasFilter() {
 		w.hashes = w.leaf.appendHashes(w.hashes, w.numbers)
 	}
 	if w.dictionaryIsFull() {

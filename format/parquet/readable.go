@@ -1,0 +1,165 @@
+package parquet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Strict is [Format] with readers that also refuse a file that pyarrow or polars cannot read, though its bytes are sound.
+var Strict format.Format = strictFormat{}
+
+type strictFormat struct{ parquetFormat }
+
+func (strictFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) {
+	c, err := newCodec(table)
+	return strictCodec{c}, err
+}
+
+type strictCodec struct{ *codec }
+
+func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
+	in, err := openInput(file, size, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := in.checkNames(); err != nil {
+		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
+	}
+	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights} {
+		if err := check(&pass{ctx: context.Background()}, in); err != nil {
+			return nil, fmt.Errorf(`%w. Its rows are whole, and "tamp table merge" rewrites it once its cell has another run`, err)
+		}
+	}
+	return c.codec.NewReader(file, size)
+}
+
+// checkReadable refuses a new file that would keep the Python package from reading its table, or that no merge can mend.
+func (in *input) checkReadable() error {
+	p := &pass{ctx: context.Background()}
+	if err := p.checkWeights(in); err != nil {
+		return fmt.Errorf("%w; write it in smaller row groups", err)
+	}
+	marks := in.marks()
+	if len(marks) == 0 {
+		return nil
+	}
+	lists, err := p.fixedListsWithNulls(in)
+	for _, n := range lists {
+		for n.parent != in.root {
+			n = n.parent
+		}
+		if marks[n.Name] != "" {
+			return fmt.Errorf("%w: its column %q must be a list of fixed size, which cannot be null", format.ErrUnsupported, n.Name)
+		}
+	}
+	return err
+}
+
+// checkNames refuses the names of the columns that pyarrow adds to every dataset.
+func (s *schema) checkNames() error {
+	for _, name := range []string{"__filename", "__fragment_index", "__batch_index", "__last_in_fragment"} {
+		if s.column(name) != nil {
+			return fmt.Errorf("pyarrow cannot query a table that has a column named %q; rename it", name)
+		}
+	}
+	return nil
+}
+
+// surveyLeaf returns the cost of each chunk.
+func (in *input) surveyLeaf(leaf *node) (costs []column.Cost, err error) {
+	defer survive(&err)
+	for group := range in.groups {
+		cost, err := new(column.Usage).Survey(&leaf.stored, in.data, in.chunk(group, leaf))
+		if err != nil {
+			return nil, fmt.Errorf("reading column %q: %w", leaf.path, err)
+		}
+		costs = append(costs, cost)
+	}
+	return costs, nil
+}
+
+func (*pass) checkCategories(in *input) error {
+	for _, leaf := range in.leaves {
+		if !leaf.isCategorical() {
+			continue
+		}
+		costs, err := in.surveyLeaf(leaf)
+		switch {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(costs, func(c column.Cost) bool { return c.Has(footer.DeltaLengthByteArray) || c.Has(footer.DeltaByteArray) }):
+			return fmt.Errorf("pyarrow and pandas cannot read its column %q, which has categories in a delta encoding", leaf.path)
+		case leaf.isPolarsCategorical() && slices.ContainsFunc(costs, func(c column.Cost) bool { return c.Has(footer.Plain) }):
+			return fmt.Errorf("polars cannot read its column %q, which has categories in the plain encoding", leaf.path)
+		}
+	}
+	return nil
+}
+
+func (p *pass) checkFixedLists(in *input) error {
+	lists, err := p.fixedListsWithNulls(in)
+	if err == nil && len(lists) > 0 {
+		return fmt.Errorf("pyarrow and pandas cannot read its column %q, which has a null list of fixed size", lists[0].path)
+	}
+	return err
+}
+
+func (p *pass) checkWeights(in *input) error {
+	for _, leaf := range in.leaves {
+		if leaf.Type.V != footer.ByteArray {
+			continue
+		}
+		costs, err := in.surveyLeaf(leaf)
+		if err != nil {
+			return err
+		}
+		for group, cost := range costs {
+			var l load
+			l.add(cost, in.chunk(group, leaf).NumValues)
+			if !l.mayExceed(sizes.readableWeight, leaf, cost.Dictionary) {
+				continue
+			}
+			alone := *in
+			alone.groups, alone.rows = in.groups[group:group+1], in.groups[group].NumRows
+			if err := p.checkWeight(&alone, leaf, l); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkWeight takes a file of one row group. pyarrow reads a flat column of one in pieces, unless its type is not the
+// plain one, to which the Python package then casts it.
+func (p *pass) checkWeight(in *input, leaf *node, l load) error {
+	if !leaf.isNested() && (leaf.arrow == nil || leaf.arrow.Type.ID() == leaf.arrowLeafType().ID()) {
+		return nil
+	}
+	longest, err := in.longestEntry(leaf)
+	if err != nil || !l.mayExceed(sizes.readableWeight, leaf, longest) {
+		return err
+	}
+	s, err := p.scaleOf(in, leaf)
+	if err != nil {
+		return err
+	}
+	// Datasets cast this many rows at a time.
+	rows := int64(1 << 17)
+	if leaf.isNested() {
+		rows = in.rows
+	}
+	for first := int64(0); first < in.rows; first += rows {
+		if s.upTo(first+rows)-s.upTo(first) > sizes.readableWeight {
+			return fmt.Errorf("pyarrow cannot read its column %q, which has over 2 GiB of text in one row group", leaf.path)
+		}
+	}
+	return nil
+}
