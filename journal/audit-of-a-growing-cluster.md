@@ -117,10 +117,10 @@ Replay a seed at its commit with `go test ./internal/proof/sim -run TestSeeds -v
 
 | Seeds | What happens |
 | --- | --- |
-| 18030047 and 18202182 (an upgrade) of 9f73e81; 19033059 of 9ae5293 | **A file is deleted although a backup names it.** These are not traced. They may be of the same kind as 16067623, below. |
+| 18030047 and 18202182 (an upgrade) of 9f73e81; 19033059 of 9ae5293 | **A file is deleted although a backup names it.** [Traced and fixed since](bugs/absent-backup-taken-for-deleted.md). |
 | 18065288 of 9f73e81 | **Promise 14.** A cell settles with three runs of equal size. Not traced. |
 | 19009265 of 9ae5293 | In a cluster of two nodes and one replica, no ingest commits for 20 s after the faults end. Not traced. |
-| 16067623 of 3c2a62b | Just after a cold start, a backup counts as complete with no stamp after it, so a rollback of the store that takes it goes unnoticed. The guarantees exclude this too. |
+| 16067623 of 3c2a62b | Just after a cold start, a backup counts as complete with no stamp after it, so a rollback of the store that takes it goes unnoticed. [Fixed since](bugs/absent-backup-taken-for-deleted.md). |
 
 These checks are still looser than their promises.
 

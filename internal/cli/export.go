@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -127,7 +128,11 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	until := "only until it expires"
 	if !c.Unpaused {
-		if err := vault.ClaimForExport(ctx, in.ID); err != nil {
+		err := vault.ClaimForExport(ctx, in.ID)
+		if err == nil {
+			_, err = vault.ConfirmExport(ctx, chores.Machine{}, in.ID)
+		}
+		if err != nil {
 			return fmt.Errorf("the manifest is incomplete: cannot keep the backup from expiring: %w\nIf nothing will read the files, add --unpaused", err)
 		}
 		until = "until you delete it"

@@ -176,3 +176,48 @@ func TestARestoreVouchesForNoCredentialUntilItHasReadTheRevocations(t *testing.T
 		t.Errorf("the credentials are %v", got)
 	}
 }
+
+func TestAnExportedTableTakesNoWriteBeforeARestoreHasReadTheExports(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.write(r.createTables(2), 1)
+	id := r.tamp("backup", "create")
+	r.tamp("pause", "t0", "--deleting")
+	r.tamp("export", "t0")
+
+	target, err := url.Parse(r.Settings.Store.Endpoint)
+	must(t, err)
+	proxy, released := httputil.NewSingleHostReverseProxy(target), make(chan struct{})
+	slowStore := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if strings.Contains(req.URL.RawQuery, "exports") {
+			<-released
+		}
+		proxy.ServeHTTP(w, req)
+	}))
+	t.Cleanup(slowStore.Close)
+	restored := servertest.StartNode(t)
+	r.tamp("init", restored.Address, "--store-endpoint", slowStore.URL, "--restore", id)
+
+	_, writeErr := restored.BeginIngest(r.ctx, &tampv1.BeginIngestRequest{Table: "t0"})
+	_, resumeErr := restored.AlterTable(r.ctx, &tampv1.AlterTableRequest{Table: "t0", DeletingPaused: new(false)})
+	close(released)
+	for _, err := range []error{writeErr, resumeErr} {
+		if err == nil || !strings.Contains(err.Error(), "which tables were exported") {
+			t.Errorf("before the store has answered, a change gave %v", err)
+		}
+	}
+	t.Setenv("TAMP_CLUSTER", restored.Address)
+	must(t, put(r.ctx, "t1", 2))
+	if err := put(r.ctx, "t0", 2); err == nil || !strings.Contains(err.Error(), "was exported") {
+		t.Errorf("a write to the exported table gave %v", err)
+	}
+}
+
+func TestAShardWithNoTableKnowsItsStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	r.tamp("backup", "create")
+	r.await("shard 1 to stamp the store", func() bool {
+		stamped := false
+		must(t, r.store.Walk(r.ctx, "tamp/stamps/", func(e s3store.Entry) { stamped = stamped || strings.Contains(e.Path, "/1/0") }))
+		return stamped
+	})
+}

@@ -165,8 +165,9 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 		return err
 	}
 	err := k.store(ctx, v, IDOf(hold))
-	// A node that has lost the lead may also have lost the store, and its successor may not have.
-	if err != nil && ctx.Err() == nil && k.shard.Leads() {
+	// A node that has lost the lead may also have lost the store, and its successor may not have. Nor is it a
+	// failure not to find a part again: the backup may be on offer by now.
+	if err != nil && ctx.Err() == nil && k.shard.Leads() && hold.Number != k.saved {
 		err = k.fail(ctx, IDOf(hold), fmt.Errorf("shard %d: %w", k.id, err))
 	}
 	if err == nil {
@@ -184,7 +185,7 @@ func (k *keeper) store(ctx context.Context, v view, id ID) error {
 	if err := k.stamper.Check(ctx); err != nil {
 		return err
 	}
-	if in, err := vault.Find(ctx, id); err != nil || in.Complete() || slices.Contains(in.saved, k.id) {
+	if in, err := vault.Find(ctx, id); err != nil || in.Complete() || in.deleted || slices.Contains(in.saved, k.id) {
 		return err
 	}
 	if v.frozen == nil {

@@ -6,8 +6,10 @@
 //	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
 //	ROOT/backups/ID/copying-HASH       a table is being restored from it, so it does not expire
 //	ROOT/backups/ID/exported           a manifest names its files, so it does not expire
+//	ROOT/backups/ID/deleted            it was deleted or has expired; this outlasts the rest
 //
-// A backup's files are held from the log entry at which each shard is frozen, until its objects are gone.
+// A backup's files are held from the log entry at which each shard is frozen, until it is recorded as deleted and its
+// objects are gone. That they are absent is not enough, since the store may be at fault.
 package backup
 
 import (
@@ -21,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -30,6 +33,7 @@ import (
 const (
 	timeLayout     = "20060102T150405.000Z"
 	completeName   = "complete"
+	deletedName    = "deleted"
 	exportedName   = "exported"
 	receiptPrefix  = "saved-"
 	restoredPrefix = "restored-"
@@ -117,7 +121,10 @@ type Info struct {
 
 	parts  uint32
 	marked bool
-	paths  []string
+	// deleted is for good: no late write makes the backup complete again.
+	deleted bool
+	// All its objects, but for the record of its deletion.
+	paths []string
 	// The paths of the receipts that are there, and the shards whose parts have one of their size.
 	receipts []string
 	saved    []uint32
@@ -128,10 +135,12 @@ func receiptName(shard uint32, size int64) string {
 	return fmt.Sprintf("%s%d-%d", receiptPrefix, shard, size)
 }
 
+func restoredName(cluster uint64) string { return fmt.Sprintf("%s%016x", restoredPrefix, cluster) }
+
 func (in Info) hasParts() bool { return in.parts > 0 && in.parts == in.Shards }
 
 // Complete reports whether the backup can be restored.
-func (in Info) Complete() bool { return in.marked && in.hasParts() }
+func (in Info) Complete() bool { return in.marked && in.hasParts() && !in.deleted }
 
 // Claimed reports whether something besides the backup's own cluster needs its files.
 func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported || in.Copies > 0 }
@@ -143,6 +152,9 @@ func (in *Info) add(name string, object s3store.Entry) {
 	switch cluster, restored := strings.CutPrefix(name, restoredPrefix); {
 	case name == completeName:
 		in.marked = true
+	case name == deletedName:
+		in.deleted = true
+		return
 	case name == exportedName:
 		in.Exported = true
 	case strings.HasPrefix(name, copyingPrefix):
@@ -164,11 +176,9 @@ func (in *Info) add(name string, object s3store.Entry) {
 }
 
 // List returns every cluster's backups, complete or not, oldest first.
-func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, v.folder()) }
-
-// ListOf is List for the backups of one cluster.
-func (v *Vault) ListOf(ctx context.Context, cluster uint64) ([]Info, error) {
-	return v.list(ctx, fmt.Sprintf("%s%016x-", v.folder(), cluster))
+func (v *Vault) List(ctx context.Context) ([]Info, error) {
+	infos, err := v.list(ctx, v.folder())
+	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 }), err
 }
 
 // Now returns the time by the store's clock. Backups are dated by it, so that no one coordinator's clock matters.
@@ -213,6 +223,7 @@ func (v *Vault) Find(ctx context.Context, id ID) (Info, error) {
 	return infos[0], err
 }
 
+// list includes the backups of which only the record of their deletion is left.
 func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
 	var infos []Info
 	err := v.store.Walk(ctx, prefix, func(object s3store.Entry) {
@@ -230,7 +241,7 @@ func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
 		return nil, err
 	}
 	slices.SortStableFunc(infos, func(a, b Info) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
-	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 }), nil
+	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 && !in.deleted }), nil
 }
 
 func (v *Vault) mark(ctx context.Context, id ID, name string) error {
@@ -251,20 +262,28 @@ func (v *Vault) delete(ctx context.Context, paths ...string) error {
 // Delete removes a backup, even one that is claimed. Every cluster that holds its files lets
 // go of them when it notices.
 func (v *Vault) Delete(ctx context.Context, in Info) error {
-	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
+	if err := v.withdraw(ctx, in.ID); err != nil {
 		return err
 	}
 	return v.delete(ctx, in.paths...)
 }
 
+// withdraw records that a backup is deleted. It also takes away the mark, which is all that an earlier release goes by.
+func (v *Vault) withdraw(ctx context.Context, id ID) error {
+	if err := v.mark(ctx, id, deletedName); err != nil {
+		return err
+	}
+	return v.delete(ctx, v.path(id, completeName))
+}
+
 // expire removes a backup, and reports whether it is gone. It leaves one that is claimed.
-// It unmarks and then looks for a claim, and claim does the reverse, so at most one of the two succeeds.
+// It withdraws the backup and then looks for a claim, and claim does the reverse, so at most one of the two succeeds.
 // checkStore must pass after that look, since a store that was rolled back meanwhile would hide a claim.
 func (v *Vault) expire(ctx context.Context, in Info, checkStore func(context.Context) error) (gone bool, err error) {
 	if in.Claimed() {
 		return false, nil
 	}
-	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
+	if err := v.withdraw(ctx, in.ID); err != nil {
 		return false, err
 	}
 	if in, err = v.Find(ctx, in.ID); err != nil || in.Claimed() {
@@ -292,6 +311,20 @@ func (v *Vault) claim(ctx context.Context, id ID, name string) error {
 // ClaimForExport keeps a backup, and so its files, until it is deleted.
 func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
 	return v.claim(ctx, id, exportedName)
+}
+
+// ConfirmExport follows ClaimForExport. It waits until the backup's cluster would notice a rollback that took the claim, and
+// reports false if that cluster does not seem to be running.
+func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) (bool, error) {
+	stamped, err := stamp.Records{Store: v.store, Root: v.root, Cluster: id.Cluster}.AwaitStamp(ctx, env)
+	if err != nil {
+		return false, err
+	}
+	in, err := v.Find(ctx, id)
+	if err == nil && !in.Exported {
+		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)
+	}
+	return stamped && err == nil, err
 }
 
 // FindComplete fails unless the backup can be restored.

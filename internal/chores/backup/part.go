@@ -129,5 +129,5 @@ func (v *Vault) restore(ctx context.Context, id ID, genesis *tampv1.Genesis, sha
 	if err := c.Restore(genesis); err != nil {
 		return nil, err
 	}
-	return c.Freeze(), v.claim(ctx, id, fmt.Sprintf("%s%016x", restoredPrefix, genesis.GetClusterId()))
+	return c.Freeze(), v.claim(ctx, id, restoredName(genesis.GetClusterId()))
 }

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	retryAfter = 5 * time.Minute
 	// How often the register is compared with the store, when it has not changed.
 	tidyEvery = 30 * time.Second
+	// The store keeps the records of this many deletions, for related clusters to see, and against a frozen leader's late writes.
+	deletionsKept = 256
 )
 
 // A registrar is the task of shard 0 that begins, completes and expires backups.
@@ -26,6 +30,7 @@ type registrar struct {
 	*keeper
 	tidied   *wire.Backups
 	tidiedAt time.Time
+	warnedAt time.Time
 	// How far the store's clock is ahead of this machine's, and when it was asked.
 	clockOffset time.Duration
 	askedAt     time.Time
@@ -96,12 +101,12 @@ func (r *registrar) storeTime(ctx context.Context, vault *Vault) (time.Time, err
 	return r.env.Now().Add(r.clockOffset), nil
 }
 
-// listOwnStore checks the store before and after the listing, since what the listing lacks is taken for deleted.
+// listOwnStore checks the store before and after the listing, since a backup whose claim it lacks may expire.
 func (r *registrar) listOwnStore(ctx context.Context, vault *Vault) ([]Info, error) {
 	if err := r.stamper.Check(ctx); err != nil {
 		return nil, err
 	}
-	stored, err := vault.List(ctx)
+	stored, err := vault.list(ctx, vault.folder())
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +117,7 @@ func (r *registrar) listOwnStore(ctx context.Context, vault *Vault) ([]Info, err
 func apart(now time.Time, unixMs int64) time.Duration { return now.Sub(time.UnixMilli(unixMs)).Abs() }
 
 // complete marks the backup once every part is acknowledged. It logs that only after a later stamp is written, and the mark
-// is still there. So a store that is rolled back to before the backup will be noticed, and not taken for one that it was deleted from.
+// is still there. So a store that is rolled back to before the backup will be noticed.
 func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) error {
 	if r.running != id.Number {
 		r.running, r.runningSince, r.marked = id.Number, r.env.Now(), false
@@ -128,7 +133,7 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 	if err != nil {
 		return err
 	}
-	if !r.marked {
+	if !r.marked && !in.deleted {
 		return r.mark(ctx, vault, in)
 	}
 	if !in.Complete() {
@@ -164,25 +169,34 @@ func (r *registrar) mark(ctx context.Context, vault *Vault, in Info) error {
 	return nil
 }
 
-// tidy makes the register and the store agree. The listing must have begun after the view was read:
-// a backup that was complete by then and is not listed has been deleted.
+// tidy makes the register and the store agree. The listing must have begun after the view was read.
 func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Info) (err error) {
 	byID := map[ID]Info{}
 	for _, in := range stored {
 		byID[in.ID] = in
 	}
+	// The parent may have expired the backups before that one, and not have a record of it any more. While that one is held,
+	// so is every file of theirs.
+	source := slices.IndexFunc(v.Holds, func(h *wire.BackupHold) bool { return IDOf(h).String() == r.genesis.GetRestoredFrom() })
 	// Expiry is by count, so that no clock can expire the last good backups.
 	keep := v.settings.GetBackupsKept()
-	for _, hold := range slices.Backward(v.Holds) {
+	for i, hold := range slices.Backward(v.Holds) {
 		id := IDOf(hold)
 		in := byID[id]
 		delete(byID, id)
 		in.ID = id
 		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || in.Claimed()
 		switch complete := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE; {
+		case i == source && in.Complete() && !slices.Contains(in.paths, vault.path(id, restoredName(r.genesis.GetClusterId()))):
+			// A rollback has taken the mark that keeps the parent from deleting this cluster's files.
+			err = errors.Join(err, vault.claim(ctx, id, restoredName(r.genesis.GetClusterId())))
 		case hold.State == wire.BackupState_BACKUP_STATE_RUNNING, exists && !own:
 		case complete && exists && keep > 0:
 			keep--
+		case hold.State == wire.BackupState_BACKUP_STATE_FAILED && in.Complete() && keep > 0:
+			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
+		case complete && !exists && !in.deleted && i >= source:
+			r.warnOfMissing(id)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
 			err = errors.Join(err, expireErr)
@@ -190,18 +204,64 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			err = errors.Join(err, r.remove(ctx, vault, in, own))
 		}
 	}
-	// What a deposed leader uploaded late. A complete backup that the register lacks is from lost history, or was put
-	// back by an operator. It stays, and Claims keeps its files.
-	for _, in := range stored {
-		if _, unregistered := byID[in.ID]; unregistered && r.ended(v, in.ID) && !in.Complete() {
-			_, expireErr := vault.expire(ctx, in, r.stamper.Check)
-			err = errors.Join(err, expireErr)
-		}
-	}
+	unregistered := slices.DeleteFunc(slices.Clone(stored), func(in Info) bool {
+		_, found := byID[in.ID]
+		return !found || !r.ended(v, in.ID)
+	})
+	err = errors.Join(err, r.clear(ctx, vault, unregistered))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}
 	return err
+}
+
+func (r *registrar) warnOfMissing(id ID) {
+	if r.since(r.warnedAt).Abs() >= chores.WarningInterval {
+		r.warnedAt = r.env.Now()
+		r.log.Warn(`a backup is missing from the store, and nothing records its deletion, so its files stay; put it back, or run "tamp config set --accept-store"`, "backup", id)
+	}
+}
+
+// clear takes this cluster's ended backups that the register lacks. It removes what a deposed leader uploaded late, and the oldest
+// records of deletions. A complete backup is from lost history, or was put back by an operator. It stays, and Claims keeps its files.
+func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info) (err error) {
+	var deletions []string
+	for _, in := range unregistered {
+		switch {
+		case len(in.paths) == 0:
+			deletions = append(deletions, vault.path(in.ID, deletedName))
+		case !in.Complete():
+			_, expireErr := vault.expire(ctx, in, r.stamper.Check)
+			err = errors.Join(err, expireErr)
+		}
+	}
+	if len(deletions) > deletionsKept {
+		err = errors.Join(err, vault.delete(ctx, deletions[:len(deletions)-deletionsKept]...))
+	}
+	return err
+}
+
+// GiveUpMissing returns what shard 0 does when an operator accepts a store: it expires the backups that the store lacks.
+func GiveUpMissing(shard Shard, open func(*tampv1.Settings) (*Vault, error)) func(context.Context) error {
+	k := &keeper{shard: shard}
+	return func(ctx context.Context) error {
+		var v view
+		if err := shard.Read(ctx, v.take); err != nil {
+			return err
+		}
+		vault, err := open(v.settings)
+		if err != nil {
+			return err
+		}
+		stored, err := vault.List(ctx)
+		for _, hold := range v.Holds {
+			exists := slices.ContainsFunc(stored, func(in Info) bool { return in.ID == IDOf(hold) && (in.Complete() || in.Claimed()) })
+			if err == nil && !exists && hold.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+				_, err = k.advance(ctx, wire.BackupStep_KIND_EXPIRE, IDOf(hold))
+			}
+		}
+		return err
+	}
 }
 
 // ended reports whether a backup is this cluster's, and can never again be running.

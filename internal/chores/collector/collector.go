@@ -33,7 +33,8 @@ type Shard interface {
 type Guard interface {
 	// Check fails unless the store is up, and is the shard's own.
 	Check(context.Context) error
-	// Needed returns a function that says why a file must stay, or else nil. Unless fresh is set, it may go by a recent look at the store.
+	// Needed makes that check, and returns a function that says why a file must stay, or else nil. Unless fresh is set, it may
+	// go by a recent look at the store. It is asked after the catalog is read, and just before anything is deleted.
 	Needed(ctx context.Context, fresh bool) (func(path string) error, error)
 }
 
@@ -79,12 +80,4 @@ func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (Stor
 		return nil, err
 	}
 	return c.open(config)
-}
-
-// clearance asks the guard. It comes after the catalog is read, and just before anything is deleted.
-func (c *collector) clearance(ctx context.Context, fresh bool) (needed func(path string) error, err error) {
-	if err := c.guard.Check(ctx); err != nil {
-		return nil, err
-	}
-	return c.guard.Needed(ctx, fresh)
 }

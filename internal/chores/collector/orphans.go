@@ -140,7 +140,7 @@ func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) 
 		return nil
 	}
 	// The objects may have come back together with a backup that names them, so no earlier look will do.
-	needed, err := c.clearance(ctx, true)
+	needed, err := c.guard.Needed(ctx, true)
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
 	var undeleted map[string]error
 	if store != nil {
-		needed, err := r.clearance(ctx, false)
+		needed, err := r.guard.Needed(ctx, false)
 		if err != nil {
 			return err
 		}

@@ -89,7 +89,7 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 func (r *Round) Spare(needed func(path string) error) {
 	for i := range r.removals {
 		rm := &r.removals[i]
-		for _, path := range rm.Paths {
+		for _, path := range append(rm.Paths, rm.Imported()...) {
 			rm.kept = needed(path)
 			if rm.kept != nil {
 				break
@@ -160,7 +160,7 @@ func (r *Round) Reports(undeleted map[string]error) []*wire.Collected {
 func (r *Round) kept() (files int, example removal) {
 	for _, rm := range r.removals {
 		if rm.kept != nil {
-			files, example = files+len(rm.Paths), rm
+			files, example = files+len(rm.Paths)+len(rm.Imported()), rm
 		}
 	}
 	return files, example

@@ -140,7 +140,7 @@ func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) err
 // The bucket is its own Guard.
 func (b *bucket) Check(context.Context) error { return b.request(func() {}) }
 
-func (b *bucket) Needed(context.Context, bool) (func(string) error, error) {
+func (b *bucket) Needed(ctx context.Context, _ bool) (func(string) error, error) {
 	var needed []string
 	b.with(func() { needed = b.needed })
 	return func(path string) error {
@@ -148,7 +148,7 @@ func (b *bucket) Needed(context.Context, bool) (func(string) error, error) {
 			return errors.New("it is needed")
 		}
 		return nil
-	}, nil
+	}, b.Check(ctx)
 }
 
 // world is a real catalog, a bucket and the collectors of two replicas, on virtual time.

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -39,7 +40,10 @@ func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard S
 	guard := struct {
 		*stamp.Stamper
 		*backup.Claims
-	}{stamper, backup.NewClaims(env, genesis, id, shard, openVault)}
+	}{stamper, backup.NewClaims(env, genesis, id, shard, stamper, openVault)}
+	if id == catalog.BackupShard {
+		stamper.Accepting = backup.GiveUpMissing(shard, openVault)
+	}
 
 	all := []chores.Chore{stamper.Chore()}
 	all = append(all, collector.Chores(env, shard, guard, func(config *tampv1.Store) (collector.Store, error) { return open(config) }, log)...)

@@ -33,6 +33,8 @@ type store struct {
 	disk disk
 	// If set, it runs after each write has become visible, and its error is the write's.
 	afterPut func(path string) error
+	// How many clusters have been restored from it.
+	restores uint32
 }
 
 func (s *store) with(f func()) {
@@ -239,7 +241,9 @@ func (c *cluster) override(old *catalog.Catalog) *cluster {
 
 // restore starts another cluster from a backup.
 func (c *cluster) restore(id backup.ID) *cluster {
-	genesis := &tampv1.Genesis{ClusterId: 2, Incarnation: 0xc3, Shards: 1, Settings: c.genesis.Settings, RestoredFrom: id.String(), KeepCredentials: true}
+	c.store.restores++
+	n := c.store.restores
+	genesis := &tampv1.Genesis{ClusterId: 1 + uint64(n), Incarnation: 0xc2 + n, Shards: 1, Settings: c.genesis.Settings, RestoredFrom: id.String(), KeepCredentials: true}
 	in, err := c.vault().FindComplete(c.Context(), id)
 	if err != nil {
 		c.Fatal(err)

@@ -2,7 +2,9 @@ package stamp
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -23,15 +25,20 @@ import (
 //	ROOT/revocations/CLUSTER/HASH              the hash is of the credential's digest
 //	ROOT/lineages/INCARNATION                  a cluster with this first incarnation, or one restored from it, uses the root
 //
-// The call that exports or revokes writes the object before it answers. A shard reads them only after it has lost history.
+// The call that exports or revokes writes the object before it answers, and a shard writes it again if the store loses it.
+// A shard takes them back into its catalog only after it has lost history.
 
-const parallelRecords = 16
+const (
+	exportsFolder     = "exports"
+	revocationsFolder = "revocations"
+	parallelRecords   = 16
+)
 
 // IsRecord reports whether a path is in one of this package's folders under a root.
-func IsRecord(root, path string) bool {
-	rest, underRoot := strings.CutPrefix(path, root+"/")
+func IsRecord(root, object string) bool {
+	rest, underRoot := strings.CutPrefix(object, root+"/")
 	folder, _, _ := strings.Cut(rest, "/")
-	return underRoot && slices.Contains([]string{"stamps", "exports", "revocations", "lineages"}, folder)
+	return underRoot && slices.Contains([]string{"stamps", exportsFolder, revocationsFolder, "lineages"}, folder)
 }
 
 // Records are one cluster's exports and revocations in a store.
@@ -42,10 +49,12 @@ type Records struct {
 }
 
 func (r Records) exports(shard uint32) string {
-	return fmt.Sprintf("%s/exports/%016x/%d/", r.Root, r.Cluster, shard)
+	return fmt.Sprintf("%s/%s/%016x/%d/", r.Root, exportsFolder, r.Cluster, shard)
 }
 
-func (r Records) revocations() string { return fmt.Sprintf("%s/revocations/%016x/", r.Root, r.Cluster) }
+func (r Records) revocations() string {
+	return fmt.Sprintf("%s/%s/%016x/", r.Root, revocationsFolder, r.Cluster)
+}
 
 func exportName(id uint64, table string) string {
 	return fmt.Sprintf("%d-%016x", id, xxhash.Sum64String(table))
@@ -55,13 +64,23 @@ func revocationName(c *tampv1.Credential) string {
 	return fmt.Sprintf("%016x", xxhash.Sum64(c.GetDigest()))
 }
 
-// NoteExport makes the store say whether a table is exported, as the table does.
+// NoteExport makes the store say whether a table is exported, as the table does. An operator who ends an export says that
+// nothing needs the table's files, so related clusters' records of it go too. One that still runs writes its own again.
 func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
-	path := r.exports(rules.ShardOfTableID(catalog.TableID(table.GetId()))) + exportName(table.GetId(), table.GetSpec().GetName())
+	shard, name := rules.ShardOfTableID(catalog.TableID(table.GetId())), exportName(table.GetId(), table.GetSpec().GetName())
+	paths := []string{r.exports(shard) + name}
 	if table.GetExported() {
-		return putEmpty(ctx, r.Store, path)
+		return putEmpty(ctx, r.Store, paths[0])
 	}
-	return r.Store.Delete(ctx, []string{path})[path]
+	relatives, err := r.relatives(ctx, exportsFolder, shard)
+	for _, other := range relatives {
+		paths = append(paths, other.exports(shard)+name)
+	}
+	failed := r.Store.Delete(ctx, paths)
+	for _, record := range paths {
+		err = errors.Join(err, failed[record])
+	}
+	return err
 }
 
 // NoteRevocation makes the store say that a credential is revoked.
@@ -83,15 +102,19 @@ type fact struct {
 	recall func()
 }
 
-// reconcile gives the store the facts that only the catalog has, as after an upgrade or a move. After a loss of history
-// it also adds to the step those that only the store has.
+// reconcile gives the store the facts that only the catalog has, as after an upgrade, a move or a rollback. After a loss
+// of history it also adds to the step those that only the store has.
 func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) error {
 	store, err := s.open(v.settings.GetStore())
 	if err != nil {
 		return err
 	}
 	var exports, revocations []fact
+	from := origin{lineage: v.firstIncarnation}
 	err = s.shard.Read(ctx, func(c *catalog.Catalog) {
+		if s.genesis.GetRestoredFrom() != "" {
+			from.inherited = c.LastCounter()
+		}
 		for t := range c.TablesAfter(0) {
 			if id := t.ID(); v.lostHistory || t.Exported() {
 				exports = append(exports, fact{exportName(uint64(id), t.Spec().GetName()), t.Exported(), func() { step.Exported = append(step.Exported, uint64(id)) }})
@@ -106,44 +129,51 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 	if err != nil {
 		return err
 	}
-	own := Records{store, v.settings.GetRoot(), s.genesis.GetClusterId()}
-	// A restored cluster reads its parent's records once, and from then on has its own.
-	parent := own
-	if !v.everStamped {
-		_, _ = fmt.Sscanf(s.genesis.GetRestoredFrom(), "%016x-", &parent.Cluster)
-	}
-	if err := s.share(ctx, store, v, exports, own.exports(s.id), parent.exports(s.id)); err != nil {
+	own := s.records(store, v)
+	s.reconciledAt = s.env.Now()
+	if err := own.noteOrigin(ctx, s.id, from); err != nil {
 		return err
 	}
-	if err := s.share(ctx, store, v, revocations, own.revocations(), parent.revocations()); err != nil || s.id != catalog.BackupShard {
+	if err := s.share(ctx, own, v, exports, exportsFolder, func(r Records) string { return r.exports(s.id) }); err != nil {
+		return err
+	}
+	if err := s.share(ctx, own, v, revocations, revocationsFolder, Records.revocations); err != nil || s.id != catalog.BackupShard || v.current {
 		return err
 	}
 	return putEmpty(ctx, store, fmt.Sprintf("%s/lineages/%08x", own.Root, v.firstIncarnation))
 }
 
-// share reconciles the facts of one kind, which the store keeps in a folder of the cluster's own and in one of its parent's.
-func (s *Stamper) share(ctx context.Context, store Store, v view, facts []fact, own, parent string) error {
+// share reconciles the facts of one kind, which the store keeps in a folder for each cluster.
+func (s *Stamper) share(ctx context.Context, own Records, v view, facts []fact, kind string, folderOf func(Records) string) error {
 	if len(facts) == 0 {
 		return nil
 	}
-	stored := map[string]bool{}
-	note := func(object s3store.Entry) { stored[object.Path] = true }
-	err := store.Walk(ctx, own, note)
-	if err == nil && parent != own {
-		err = store.Walk(ctx, parent, note)
+	clusters := []relative{{Records: own}}
+	// A restored cluster reads its relatives' records once, and from then on has its own. Its parent is not enough, since
+	// the same backup may have been restored before.
+	if v.lostHistory && !v.everStamped && s.genesis.GetRestoredFrom() != "" {
+		relatives, err := own.relatives(ctx, kind, s.id)
+		if err != nil {
+			return err
+		}
+		clusters = append(clusters, relatives...)
 	}
-	if err != nil {
-		return err
+	stored, known := map[string]bool{}, map[string]bool{}
+	for _, r := range clusters {
+		err := own.Store.Walk(ctx, folderOf(r.Records), func(object s3store.Entry) { stored[object.Path], known[path.Base(object.Path)] = true, true })
+		if err != nil {
+			return err
+		}
 	}
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(s.env.Parallel(parallelRecords))
 	for _, f := range facts {
-		forgotten := v.lostHistory && !f.inCatalog && (stored[own+f.name] || stored[parent+f.name])
+		forgotten := v.lostHistory && !f.inCatalog && known[f.name]
 		if forgotten {
 			f.recall()
 		}
-		if (forgotten || f.inCatalog) && !stored[own+f.name] {
-			writes.Go(func() error { return putEmpty(ctx, store, own+f.name) })
+		if record := folderOf(own) + f.name; (forgotten || f.inCatalog) && !stored[record] {
+			writes.Go(func() error { return putEmpty(ctx, own.Store, record) })
 		}
 	}
 	return writes.Wait()

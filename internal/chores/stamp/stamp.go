@@ -1,7 +1,7 @@
 // Package stamp ties a shard to its object store, so that it deletes only from the store that it has been writing to.
 //
 // A stamp is an empty object, ROOT/stamps/CLUSTER/SHARD/COUNTER-RANDOM. The leader logs its name, writes it, and logs that it
-// is written. It does so every half minute, and to finish each backup. Before anything is deleted, the folder is listed:
+// is written. It does so every half minute or sooner, and to finish each backup. Before anything is deleted, the folder is listed:
 //
 //   - If the last written stamp is missing, the store is empty, rolled back or another one. What it lacks was not deleted on
 //     purpose, and what it has may be the only copy.
@@ -34,6 +34,8 @@ import (
 const (
 	// A copy that starts beside a running shard waits for longer than this, and so finds a stamp that it never named.
 	stampEvery = 30 * time.Second
+	// Shard 0's stamps also vouch for the marks on backups, and whoever makes a mark waits for one.
+	firstShardStampEvery = 4 * time.Second
 	// How often a leader looks at its own catalog for a reason to stamp sooner.
 	idleRest = 200 * time.Millisecond
 	// A new series leaves this gap, so that a late write of the old series cannot pass for a later stamp.
@@ -42,6 +44,7 @@ const (
 
 // Store is what stamps need of an object store. The methods are those of s3store.Store.
 type Store interface {
+	List(ctx context.Context, prefix, after string) ([]s3store.Entry, error)
 	Walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error
 	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
 	Delete(ctx context.Context, paths []string) (failed map[string]error)
@@ -62,10 +65,12 @@ type Stamper struct {
 	shard   Shard
 	open    func(*tampv1.Store) (Store, error)
 	log     *slog.Logger
+	// Accepting, if set, runs once an operator has accepted a store, before its first stamp is named.
+	Accepting func(context.Context) error
 	// hurried asks for a stamp before its time.
 	hurried atomic.Bool
-	// Only the chore uses this.
-	stampedAt time.Time
+	// Only the chore uses these.
+	stampedAt, reconciledAt time.Time
 }
 
 // New returns the stamper of a replica. It calls open for every use of the store, and never closes one.
@@ -88,7 +93,7 @@ type view struct {
 	// The first incarnation is the same in every cluster that was restored from this one's backups.
 	firstIncarnation, incarnation uint32
 
-	everStamped, current, lostHistory, coldStart, hasTables bool
+	everStamped, current, lostHistory, coldStart bool
 }
 
 func (v *view) take(c *catalog.Catalog) {
@@ -96,10 +101,6 @@ func (v *view) take(c *catalog.Catalog) {
 		stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
 		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
 		everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
-	}
-	for range c.TablesAfter(0) {
-		v.hasTables = true
-		break
 	}
 }
 
@@ -118,24 +119,48 @@ func stampOf(s *wire.Stamp) stamp { return stamp{s.GetCounter(), s.GetRandom()} 
 
 func (s stamp) String() string { return fmt.Sprintf(stampFormat, s.counter, s.random) }
 
-func (s *Stamper) folder(v view) string {
-	return fmt.Sprintf("%s/stamps/%016x/%d/", v.settings.GetRoot(), s.genesis.GetClusterId(), s.id)
+func (s *Stamper) records(store Store, v view) Records {
+	return Records{store, v.settings.GetRoot(), s.genesis.GetClusterId()}
 }
 
+func (s *Stamper) folder(v view) string { return s.records(nil, v).stamps(s.id) }
+
 // list returns the shard's stamps, by rising counter. It ignores any other object.
-func (s *Stamper) list(ctx context.Context, v view) (found []stamp, err error) {
+func (s *Stamper) list(ctx context.Context, v view) ([]stamp, error) {
 	store, err := s.open(v.settings.GetStore())
 	if err != nil {
 		return nil, err
 	}
-	err = store.Walk(ctx, s.folder(v), func(object s3store.Entry) {
+	return s.records(store, v).list(ctx, s.id)
+}
+
+func (r Records) list(ctx context.Context, shard uint32) (found []stamp, err error) {
+	err = r.Store.Walk(ctx, r.stamps(shard), func(object s3store.Entry) {
 		var parsed stamp
-		name := strings.TrimPrefix(object.Path, s.folder(v))
+		name := strings.TrimPrefix(object.Path, r.stamps(shard))
 		if _, err := fmt.Sscanf(name, stampFormat, &parsed.counter, &parsed.random); err == nil && parsed.String() == name {
 			found = append(found, parsed)
 		}
 	})
 	return found, err
+}
+
+// AwaitStamp waits until the cluster's shard 0 would notice a rollback of the store to before the call. It reports false
+// if no stamp comes, as when the cluster is not running.
+func (r Records) AwaitStamp(ctx context.Context, env chores.Env) (bool, error) {
+	const patience = 2*firstShardStampEvery + time.Second
+	before, err := r.list(ctx, catalog.BackupShard)
+	if err != nil || len(before) == 0 {
+		return false, err
+	}
+	for start := env.Now(); env.Now().Sub(start) < patience && env.Sleep(ctx, idleRest); {
+		// The older ones go only once the log has the new one.
+		found, err := r.list(ctx, catalog.BackupShard)
+		if err != nil || len(found) > 0 && found[0].counter > before[len(before)-1].counter {
+			return err == nil, err
+		}
+	}
+	return false, ctx.Err()
 }
 
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.
@@ -214,12 +239,17 @@ func (s *Stamper) due(v view) bool {
 		return true
 	case v.coldStart:
 		return false
-	case !v.hasTables && s.id != catalog.BackupShard && v.stamps.GetTrouble() == "":
-		// The shard has nothing to lose.
-		return false
 	}
+	// A shard with no table stamps too. Otherwise its first table would tie it to whichever store answered just then.
 	return !v.current || v.stamps.GetNamed() != nil || v.stamps.GetTrouble() != "" ||
-		s.hurried.Load() || s.env.Now().Sub(s.stampedAt).Abs() >= stampEvery
+		s.hurried.Load() || s.env.Now().Sub(s.stampedAt).Abs() >= s.interval()
+}
+
+func (s *Stamper) interval() time.Duration {
+	if s.id == catalog.BackupShard {
+		return firstShardStampEvery
+	}
+	return stampEvery
 }
 
 func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
@@ -245,7 +275,10 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil || !v.current || v.stamps.GetNamed() == nil {
 		return idleRest, err
 	}
-	return idleRest, s.write(ctx, v)
+	if err := s.write(ctx, v); err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
+		return idleRest, err
+	}
+	return idleRest, s.reconcile(ctx, v, &wire.StampStep{})
 }
 
 // start begins a series of stamps: the shard's first, or one after a loss of history or an operator's decision.
@@ -260,6 +293,12 @@ func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
 	}
 	if err := s.reconcile(ctx, v, step); err != nil {
 		return err
+	}
+	// A restored cluster has its backup's settings, in which a store may have been accepted long ago.
+	if s.Accepting != nil && v.everStamped && v.stamps.GetStoreAccepted() != step.StoreAccepted {
+		if err := s.Accepting(ctx); err != nil {
+			return err
+		}
 	}
 	return s.shard.Stamp(ctx, step)
 }

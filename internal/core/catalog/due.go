@@ -31,7 +31,12 @@ type Removal struct {
 	Paths []string
 	// The files that replaced them, if those are still live. Paths may go only if these exist.
 	Outputs []*tampv1.File
+
+	imported []string
 }
+
+// Imported returns the objects that Paths leaves out. They become unneeded, and so an operator's to delete, when those go.
+func (r *Removal) Imported() []string { return r.imported }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
 	g := &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
@@ -144,6 +149,8 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 	for from, name := range r.Files {
 		if from != imported {
 			removal.Paths = append(removal.Paths, g.image.path(from, name))
+		} else {
+			removal.imported = append(removal.imported, g.image.path(from, name))
 		}
 	}
 	// One commit's removals are side by side, and its files may take a long search.

@@ -17,6 +17,9 @@ func (c *Catalog) Stamps() *wire.Stamps { return c.stamps }
 // restored from, oldest first. It must not be changed.
 func (c *Catalog) Incarnations() []uint32 { return c.incarnations }
 
+// LastCounter returns the counter of the last token that the shard has issued.
+func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
+
 // EverStamped reports whether the shard has named a stamp, in this cluster.
 func (c *Catalog) EverStamped() bool {
 	return c.stamps.GetWritten() != nil || c.stamps.GetNamed() != nil
@@ -31,6 +34,23 @@ func (c *Catalog) StampsAreCurrent() bool {
 // LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.
 func (c *Catalog) LostHistory() bool {
 	return c.Settings().GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())
+}
+
+// RefuseWhileForgetful returns the refusal of a command that must wait until the shard knows which tables were exported
+// in the history that it lost, or nil. The loss has closed every lease, so no earlier write can commit.
+func (c *Catalog) RefuseWhileForgetful(cmd *wire.Command) *wire.Outcome {
+	if !c.LostHistory() {
+		return nil
+	}
+	// A table is dropped only once its deleting is resumed.
+	alter := cmd.GetAlterTable()
+	resumes := alter != nil && (alter.DeletingPaused != nil && !*alter.DeletingPaused || alter.Exported != nil && !*alter.Exported)
+	if !resumes && cmd.GetBeginIngest() == nil && cmd.GetTakeBlock() == nil && cmd.GetImport() == nil {
+		return nil
+	}
+	const retryAfterMs = 200
+	return wire.Throttle(retryAfterMs, "after a restore or an override, the shard must first read from the store which tables were exported: "+
+		`if this lasts, see "tamp status", and check that the coordinators reach the store`)
 }
 
 // TiedToStore reports whether the shard has a stamp by which to know its store. Until then nothing may be deleted.

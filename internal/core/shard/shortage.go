@@ -38,6 +38,9 @@ func (l *leader) shortage(files uint64) string {
 
 // admit returns the refusal of a command that must wait for now, or nil.
 func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
+	if refusal := l.catalog.RefuseWhileForgetful(cmd); refusal != nil {
+		return refusal
+	}
 	if cmd.GetBeginIngest() != nil || cmd.GetTakeBlock() != nil || cmd.GetImport() != nil || cmd.GetCreateTable() != nil {
 		if refusal := l.refuseGrowth(cmd.TableName()); refusal != nil {
 			return refusal

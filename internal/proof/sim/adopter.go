@@ -63,7 +63,14 @@ func (o *operator) reserve(request *tampv1.ImportRequest, done func(granted bool
 }
 
 func (o *operator) sendImport(request *tampv1.ImportRequest, done func(*wire.Outcome)) {
-	o.ask(&check.Admin{Request: &check.Admin_Import{Import: request}}, &wire.Command{Op: &wire.Command_Import{Import: request}}, done)
+	o.ask(&check.Admin{Request: &check.Admin_Import{Import: request}}, &wire.Command{Op: &wire.Command_Import{Import: request}}, func(outcome *wire.Outcome) {
+		// An override holds imports back until the shard has read the store. The client tries again, and settling waits for it.
+		if refusal := outcome.GetRefusal(); o.plan.overrides && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.sendImport(request, done) })
+			return
+		}
+		done(outcome)
+	})
 }
 
 // misuse later repeats an import, which must change nothing, or offers its runs to another table.

@@ -3,10 +3,10 @@ package sim
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -25,9 +25,9 @@ type savedBackup struct {
 	paths map[string]bool
 	// What it names must stay while it is complete, and from an export until an operator begins to delete it.
 	complete, exported bool
-	// A backup is forfeit if the store loses it before the register calls it complete, and so before anybody is told of it.
-	forfeit bool
-	// unmarkedUntil is when the store last lacked the mark of its export, with no stamp to show that.
+	// confirmed is set once the export has waited for the cluster's next stamp, and so has ended.
+	confirmed bool
+	// unmarkedUntil is when the store last lacked the mark of an export that was not yet confirmed.
 	unmarkedUntil time.Duration
 }
 
@@ -63,14 +63,34 @@ func (a archivist) act(ctx context.Context) {
 		case saved == nil || !in.Complete() && !in.Claimed():
 			// The keepers tidy what is left of a backup, and put back the parts of one that still runs.
 		case a.weather.healed || a.oneIn(20):
-			saved.exported = false
+			saved.exported, saved.confirmed = false, false
 			_ = a.vault.Delete(ctx, in)
 		case a.oneIn(10) && a.vault.ClaimForExport(ctx, in.ID) == nil:
 			a.reach("backup exported")
 			saved.exported = true
+			a.spawn(func(ctx context.Context) { a.confirm(ctx, in.ID, saved) })
 		}
 	}
 }
+
+func (a archivist) confirm(ctx context.Context, id backup.ID, saved *savedBackup) {
+	// A stamp in the coordinators' store is carried over to the operator's, where it would not really be.
+	start := a.now
+	if stamped, _ := a.vault.ConfirmExport(ctx, operatorEnv{w: a.world}, id); stamped && saved.exported && saved.unmarkedUntil < start {
+		a.reach("export confirmed")
+		saved.confirmed = true
+	}
+}
+
+// An operatorEnv is the chores.Env of a command.
+type operatorEnv struct {
+	chores.Machine
+	w *world
+}
+
+func (e operatorEnv) Now() time.Time { return choreEpoch.Add(e.w.now) }
+
+func (e operatorEnv) Sleep(_ context.Context, d time.Duration) bool { return e.w.sleep(d) == nil }
 
 // reviewBackups follows a change to one of the coordinators' own objects.
 func (w *world) reviewBackups(changed string) {
@@ -124,19 +144,7 @@ func (w *world) pathsIn(in backup.Info) map[string]bool {
 	return paths
 }
 
-// forfeitRunningBackups follows the start of a storeLoss.
-func (w *world) forfeitRunningBackups() {
-	for id, saved := range w.store.backups {
-		saved.forfeit = saved.forfeit || !slices.ContainsFunc(w.hostsOf(w.groups[catalog.BackupShard]), func(h *host) bool {
-			return slices.ContainsFunc(h.shard.Catalog().Backups().GetHolds(), func(hold *wire.BackupHold) bool {
-				return backup.IDOf(hold) == id && hold.GetState() != wire.BackupState_BACKUP_STATE_RUNNING
-			})
-		})
-	}
-}
-
-// excuseUnmarked lets an exported backup expire only in a round that began while the store had lost the export's mark.
-// An export needs no cluster, so the mark is all that there is of it.
+// excuseUnmarked lets a backup expire in a round that began while the store had lost the mark of an unfinished export.
 func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 	for id, saved := range w.store.backups {
 		if wasComplete[id] && !saved.complete && saved.exported && w.store.requestedBy.wokeAt <= saved.unmarkedUntil {
@@ -146,16 +154,10 @@ func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 	}
 }
 
-// unmarkedExports returns the backups of which a rollback takes the export's mark, and no stamp.
+// unmarkedExports returns the backups of which a rollback takes the mark of an unfinished export.
 func (w *world) unmarkedExports() (unmarked []*savedBackup) {
-	hidden := w.store.loss.hidden
-	for path := range hidden {
-		if _, stored := w.store.own[path]; stored && strings.HasPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId())) {
-			return nil
-		}
-	}
 	for id, saved := range w.store.backups {
-		if hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
+		if !saved.confirmed && w.store.loss.hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
 			unmarked = append(unmarked, saved)
 		}
 	}
@@ -165,7 +167,7 @@ func (w *world) unmarkedExports() (unmarked []*savedBackup) {
 // checkNotBackedUp precedes a deletion.
 func (w *world) checkNotBackedUp(path string) {
 	for id, saved := range w.store.backups {
-		if !saved.complete && !saved.exported || saved.forfeit {
+		if !saved.complete && !saved.exported {
 			continue
 		}
 		w.reach("checked: deletes beside a backup")

@@ -29,7 +29,6 @@ func (w *world) loseStore(age time.Duration) func() {
 		return nil
 	}
 	s.loss = &storeLoss{hidden: map[string]bool{}, revived: map[string][]byte{}}
-	w.forfeitRunningBackups()
 	older := map[string]bool{}
 	for _, c := range s.changes {
 		switch {
