@@ -150,6 +150,8 @@ func TestPackagesLinkOnlyWhatTheyNeed(t *testing.T) {
 		// The coordinator never opens a data file.
 		"./internal/server": {module + "format", module + "worker"},
 		"./cmd/tamp":        {module + "internal/proof"},
+		// Its pipes make timers that are already due, and in a synctest bubble two of those at once crash the race detector.
+		"./internal/proof/fakes/scripted": {"google.golang.org/grpc/test/bufconn"},
 		// The server build leaves out the embedded store.
 		"-tags=nostore ./cmd/tamp": {module + "internal/dev/store", "github.com/versity/versitygw"},
 	} {

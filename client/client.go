@@ -243,6 +243,9 @@ func (c *Client) restAfterRound(ctx context.Context, failures int) bool {
 
 // sleep reports whether ctx is still live.
 func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

@@ -52,9 +52,11 @@ func refusal(code tampv1.RefusalCode) error {
 // tableAfter answers with a table, or with err, after a delay.
 func tableAfter(delay time.Duration, err error) func(context.Context) (*tampv1.Table, error) {
 	return func(ctx context.Context) (*tampv1.Table, error) {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
 		}
 		return &tampv1.Table{Id: 1}, err
 	}

@@ -215,9 +215,11 @@ func (w *worker) shutDown(serving *sync.WaitGroup, interrupt func(), slots []*cl
 		serving.Wait()
 		close(returned)
 	}()
-	select {
-	case <-returned:
-	case <-time.After(w.Grace):
+	if w.Grace > 0 {
+		select {
+		case <-returned:
+		case <-time.After(w.Grace):
+		}
 	}
 	interrupt()
 	select {

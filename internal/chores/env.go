@@ -29,6 +29,9 @@ func (Machine) Now() time.Time { return time.Now() }
 
 // Sleep implements Env.
 func (Machine) Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true

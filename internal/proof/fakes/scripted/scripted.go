@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/node/codec"
@@ -51,7 +50,7 @@ type Node struct {
 
 	cluster  *Cluster
 	server   *grpc.Server
-	listener *bufconn.Listener
+	listener *listener
 }
 
 // Frame is a request that has calls.
@@ -67,7 +66,7 @@ func New(t testing.TB, nodes int) *Cluster {
 	c := &Cluster{t: t, frames: make(chan Frame, 1<<12)}
 	genesis := &tampv1.Genesis{ClusterId: 1, Shards: 1}
 	for i := range nodes {
-		n := &Node{Address: fmt.Sprintf("node%d", i), cluster: c, listener: bufconn.Listen(16 << 10)}
+		n := &Node{Address: fmt.Sprintf("node%d", i), cluster: c, listener: newListener()}
 		genesis.Members = append(genesis.Members, &tampv1.Member{Address: n.Address})
 		n.State.Store(&tampv1.NodeStatus{Ready: true, Genesis: genesis, Settings: &tampv1.Settings{}})
 		n.server = grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
@@ -88,7 +87,7 @@ func (c *Cluster) Config() client.Config {
 		byAddress[n.Address] = n
 	}
 	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := byAddress[address].listener.DialContext(ctx)
+		conn, err := byAddress[address].listener.dial(ctx)
 		if err != nil {
 			return nil, err
 		}
