@@ -17,12 +17,15 @@ const (
 	// These are versitygw's names.
 	etagAttribute      = "etag"
 	uploadAttribute    = "mp-metadata"
+	keyAttribute       = "objname"
 	typeAttribute      = "content-type"
 	checksumsAttribute = "checksums"
 
 	crcAttribute = "crc"
 
 	usualType = "application/octet-stream"
+	// A record that starts so is what versitygw's own copy of an object onto itself left. It has the sum of no bytes.
+	unnamedChecksum = `{"Algorithm":"","Type":"",`
 )
 
 // attributes stores objects' attributes for versitygw, and syncs each new file before it gets its name. So a name never
@@ -65,6 +68,9 @@ func (s shortAttributes) StoreAttribute(staged *os.File, bucket, object, name st
 
 func (s shortAttributes) RetrieveAttribute(file *os.File, bucket, object, name string) ([]byte, error) {
 	value, err := s.XattrMeta.RetrieveAttribute(file, bucket, object, name)
+	if err == nil && name == checksumsAttribute && bytes.HasPrefix(value, []byte(unnamedChecksum)) {
+		return nil, meta.ErrNoSuchKey
+	}
 	if !errors.Is(err, meta.ErrNoSuchKey) {
 		return value, err
 	}

@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -30,25 +29,26 @@ type backend struct {
 	// staged counts the files that the front has made.
 	staged atomic.Uint64
 	// These bound the threads that wait for the disk.
-	syncing, listing, reading, writing, deleting chan struct{}
-	// completing, by the hash of an upload's id, lets one call at a time complete it.
-	completing [1024]sync.Mutex
-	seed       maphash.Seed
+	syncing, listing, reading, writing, receiving, deleting chan struct{}
+	// turns, by the hash of an upload's id, let one call at a time complete it, abort it or add a part to it.
+	turns [1024]sync.Mutex
+	seed  maphash.Seed
 }
 
 // openBackend finishes what a crash interrupted. It also changes the working directory to dir.
 func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	b := &backend{
-		bucket:   bucket,
-		folders:  newFolders(),
-		changes:  changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
-		sync:     synced,
-		syncing:  make(chan struct{}, maxDiskCalls),
-		listing:  make(chan struct{}, maxDiskCalls),
-		reading:  make(chan struct{}, maxDiskCalls),
-		writing:  make(chan struct{}, maxDiskCalls),
-		deleting: make(chan struct{}, maxDiskCalls),
-		seed:     maphash.MakeSeed(),
+		bucket:    bucket,
+		folders:   newFolders(),
+		changes:   changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
+		sync:      synced,
+		syncing:   make(chan struct{}, maxDiskCalls),
+		listing:   make(chan struct{}, maxDiskCalls),
+		reading:   make(chan struct{}, maxDiskCalls),
+		writing:   make(chan struct{}, maxDiskCalls),
+		receiving: make(chan struct{}, maxDiskCalls),
+		deleting:  make(chan struct{}, maxDiskCalls),
+		seed:      maphash.MakeSeed(),
 	}
 	var err error
 	b.Posix, err = posix.New(dir, attributes{sync: b.syncStaged}, posix.PosixOpts{
@@ -61,21 +61,17 @@ func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b, errors.Join(reopenUploads(), replayJournals())
+	return b, errors.Join(reopenUploads(), replayJournals(), removeLeftovers())
 }
 
 func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func() (err error) {
-		out, err = b.Posix.PutObject(ctx, in)
-		return err
-	})
-	return out, err
-}
-
-func (b *backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func() (err error) {
-		out, err = b.Posix.CopyObject(ctx, in)
-		return err
+	err = b.publish(in.Bucket, in.Key, func() error {
+		return b.withBody(in.Body, in.ContentLength, func(body io.Reader) (err error) {
+			in.Body = body
+			// Unlike PutObject, this takes none of the places that versitygw's other calls wait for.
+			out, err = b.PutObjectWithPostFunc(ctx, in, func(*os.File) error { return nil })
+			return err
+		})
 	})
 	return out, err
 }
@@ -90,7 +86,7 @@ func (b *backend) DeleteBucket(ctx context.Context, bucket string) error {
 
 // publish runs a write of versitygw's that gives an object its name, and returns once that name is on disk.
 func (b *backend) publish(bucket, key *string, write func() error) error {
-	path, err := objectPath(bucket, key)
+	path, err := newObjectPath(bucket, key)
 	if err != nil {
 		return err
 	}
@@ -149,14 +145,4 @@ func syncPath(path string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-// objectPath refuses keys that are not plain paths, such as "a/", "a//b" and "../a". A file system
-// would give them the name of another key, of a folder, or of something outside the bucket.
-func objectPath(bucket, key *string) (string, error) {
-	path := aws.ToString(bucket) + "/" + aws.ToString(key)
-	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || isOverwriting(filepath.Base(path)) {
-		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
-	}
-	return filepath.FromSlash(path), nil
 }

@@ -15,7 +15,7 @@ import (
 
 // DeleteObject does not sync the folder: an object that comes back after a power cut is an orphan, and is swept again.
 func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	if in.IfMatch != nil || in.IfMatchSize != nil || in.IfMatchLastModifiedTime != nil {
+	if in.IfMatch != nil || in.IfMatchSize != nil || in.IfMatchLastModifiedTime != nil || namesVersion(in.VersionId) {
 		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
@@ -49,6 +49,10 @@ func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 			defer func() { <-b.deleting }()
 			for i := first; i < min(first+deletesPerThread, len(objects)); i++ {
 				r := &removals[i]
+				if o := objects[i]; o.ETag != nil || o.Size != nil || o.LastModifiedTime != nil || namesVersion(o.VersionId) {
+					r.err = s3err.GetAPIError(s3err.ErrNotImplemented)
+					continue
+				}
 				r.path, r.recorded, r.err = b.remove(in.Bucket, objects[i].Key)
 			}
 		})
@@ -70,6 +74,9 @@ func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 	b.settle(recorded)
 	return result, nil
 }
+
+// namesVersion reports whether a delete is of some other version than the one that an object has here.
+func namesVersion(id *string) bool { return id != nil && *id != "" && *id != "null" }
 
 // remove deletes an object, and reports whether that queued a record in the journal.
 func (b *backend) remove(bucket, key *string) (path string, recorded bool, err error) {

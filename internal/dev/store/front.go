@@ -31,9 +31,8 @@ const (
 	// versitygw allows more, and judges whatever is outside this.
 	maxFrontSkew = 5 * time.Minute
 
-	unsignedPayload    = "UNSIGNED-PAYLOAD"
-	crcHeader          = "X-Amz-Checksum-Crc32c"
-	checksumModeHeader = "X-Amz-Checksum-Mode"
+	unsignedPayload = "UNSIGNED-PAYLOAD"
+	crcHeader       = "X-Amz-Checksum-Crc32c"
 )
 
 // A front answers the three requests that make up nearly all of Tamp's: a GET of a small range, a HEAD, and a PUT of a
@@ -64,14 +63,9 @@ func (f *front) handle(ctx fiber.Ctx) error {
 		return ctx.Next()
 	}
 	var err error
-	switch {
-	case ctx.Method() == http.MethodHead && header.Get(readBackHeader) != "":
-		err = f.readBack(ctx, path)
-	case header.Get(checksumModeHeader) != "":
-		err = errUnusual
-	case ctx.Method() == http.MethodPut:
+	if ctx.Method() == http.MethodPut {
 		err = f.put(ctx, path, header)
-	default:
+	} else {
 		err = f.get(ctx, path, header.Get("Range"))
 	}
 	if err == nil {
@@ -95,7 +89,7 @@ func (f *front) recognize(ctx fiber.Ctx) (path string, header http.Header, ok bo
 	if method != http.MethodGet && method != http.MethodHead && method != http.MethodPut || !inBucket || strings.ContainsFunc(key, needsEscaping) {
 		return "", nil, false
 	}
-	path, err := objectPath(&f.bucket, &key)
+	path, err := newObjectPath(&f.bucket, &key)
 	if err != nil {
 		return "", nil, false
 	}
@@ -106,7 +100,7 @@ func (f *front) recognize(ctx fiber.Ctx) (path string, header http.Header, ok bo
 		case "Authorization":
 			signature = value
 		case "Host", "User-Agent", "Content-Length":
-		case "X-Amz-Date", "X-Amz-Content-Sha256", "Range", "Content-Type", "Content-Md5", crcHeader, checksumModeHeader, readBackHeader:
+		case "X-Amz-Date", "X-Amz-Content-Sha256", "Range", "Content-Type", "Content-Md5", crcHeader:
 			header[name] = append(header[name], string(value))
 		default:
 			return "", nil, false
@@ -177,7 +171,8 @@ func parseRange(text string) (first, last int64, ok bool) {
 }
 
 func (f *front) put(ctx fiber.Ctx, path string, header http.Header) error {
-	size, body := ctx.Request().Header.ContentLength(), ctx.Request().BodyStream()
+	size := ctx.Request().Header.ContentLength()
+	body, _ := utils.ContextKeyBodyReader.Get(ctx).(io.Reader)
 	if size <= 0 || size > maxFrontWrite || body == nil || header.Get("Content-Type") != usualType || header.Get(crcHeader) == "" {
 		return errUnusual
 	}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -18,13 +16,6 @@ import (
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3response"
 )
-
-// overwriting matches the name that versitygw gives a new object for a moment, on its way to an old one's.
-var overwriting = regexp.MustCompile(`^\..+\.sgwtmp\.\d+$`)
-
-func isOverwriting(name string) bool {
-	return strings.HasPrefix(name, ".") && overwriting.MatchString(name)
-}
 
 func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
 	page, err := b.list(ctx, in, true)
@@ -100,9 +91,9 @@ func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool
 	return page, nil
 }
 
-// gone reports whether a path led nowhere, perhaps because an object has taken a folder's name.
+// gone reports whether a path led nowhere, perhaps because an object has taken a folder's name, or no file can have it.
 func gone(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
 }
 
 // lastingFolders serves a walk, which calls Stat only on a folder that it has just read, only to

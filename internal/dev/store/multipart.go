@@ -1,14 +1,19 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -22,9 +27,96 @@ import (
 // versitygw adds an ETag and this suffix to the name of an upload's folder while it joins the parts.
 const joiningSuffix = ".inprogress"
 
+// takeTurn waits for any other call that is changing an upload, and returns the folder of its parts. The caller unlocks turn.
+func (b *backend) takeTurn(bucket, key, id *string) (parts string, turn *sync.Mutex, err error) {
+	name := aws.ToString(id)
+	if !filepath.IsLocal(name) || strings.ContainsAny(name, "./") {
+		return "", nil, s3err.GetNoSuchUploadErr(name)
+	}
+	turn = &b.turns[maphash.String(b.seed, name)%uint64(len(b.turns))]
+	turn.Lock()
+	return filepath.Join(aws.ToString(bucket), posix.MetaTmpMultipartDir, fmt.Sprintf("%x", sha256.Sum256([]byte(aws.ToString(key)))), name), turn, nil
+}
+
+func (b *backend) CreateMultipartUpload(ctx context.Context, in s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
+	if _, err := newObjectPath(in.Bucket, in.Key); err != nil {
+		return out, err
+	}
+	return b.Posix.CreateMultipartUpload(ctx, in)
+}
+
 // UploadPart syncs the part again after its last attribute, so that a completion after a power cut finds it whole or not at all.
-func (b *backend) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	return b.UploadPartWithPostFunc(ctx, in, b.syncStaged)
+// It then names the part in the upload's turn, and only if the upload is still open. versitygw would make its folder again, where nothing looks.
+func (b *backend) UploadPart(ctx context.Context, in *s3.UploadPartInput) (out *s3.UploadPartOutput, err error) {
+	var parts string
+	var turn *sync.Mutex
+	err = b.withBody(in.Body, in.ContentLength, func(body io.Reader) (err error) {
+		in.Body = body
+		out, err = b.UploadPartWithPostFunc(ctx, in, func(staged *os.File) (err error) {
+			if err := b.syncStaged(staged); err != nil {
+				return err
+			}
+			if parts, turn, err = b.takeTurn(in.Bucket, in.Key, in.UploadId); err != nil {
+				return err
+			}
+			if _, err := os.Stat(parts); err != nil {
+				return s3err.GetNoSuchUploadErr(*in.UploadId)
+			}
+			return nil
+		})
+		return err
+	})
+	if turn != nil {
+		turn.Unlock()
+	}
+	if refusal, ok := errors.AsType[s3err.S3Error](err); ok {
+		return nil, refusal // versitygw would answer a wrapped one with a 500.
+	}
+	return out, err
+}
+
+func (b *backend) UploadPartCopy(ctx context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, err error) {
+	if _, _, err := copySource(in.CopySource); err != nil {
+		return out, err
+	}
+	_, turn, err := b.takeTurn(in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, err
+	}
+	defer turn.Unlock()
+	return b.Posix.UploadPartCopy(ctx, in)
+}
+
+func (b *backend) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
+	_, turn, err := b.takeTurn(in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return err
+	}
+	defer turn.Unlock()
+	return b.Posix.AbortMultipartUpload(ctx, in)
+}
+
+// ListMultipartUploads cuts versitygw's whole list into pages, since that refuses its own markers. Common prefixes are all on the first.
+func (b *backend) ListMultipartUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (s3response.ListMultipartUploadsResult, error) {
+	all := *in
+	all.KeyMarker, all.UploadIdMarker, all.MaxUploads = nil, nil, new(int32(math.MaxInt32))
+	page, err := b.Posix.ListMultipartUploads(ctx, &all)
+	page.KeyMarker, page.UploadIDMarker, page.MaxUploads = aws.ToString(in.KeyMarker), aws.ToString(in.UploadIdMarker), int(aws.ToInt32(in.MaxUploads))
+	if page.KeyMarker != "" {
+		page.CommonPrefixes = nil
+	}
+	page.Uploads = slices.DeleteFunc(page.Uploads, func(u s3response.Upload) bool {
+		return u.Key < page.KeyMarker || u.Key == page.KeyMarker && (page.UploadIDMarker == "" || u.UploadID <= page.UploadIDMarker)
+	})
+	slices.SortFunc(page.Uploads, func(a, b s3response.Upload) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.UploadID, b.UploadID))
+	})
+	page.IsTruncated = len(page.Uploads) > page.MaxUploads
+	page.Uploads = page.Uploads[:min(len(page.Uploads), page.MaxUploads)]
+	if last := len(page.Uploads) - 1; page.IsTruncated && last >= 0 {
+		page.NextKeyMarker, page.NextUploadIDMarker = page.Uploads[last].Key, page.Uploads[last].UploadID
+	}
+	return page, err
 }
 
 // CompleteMultipartUpload succeeds only once the object of this very upload is on disk.
@@ -36,14 +128,12 @@ func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 	out s3response.CompleteMultipartUploadResult, version string, err error,
 ) {
 	bucket, key, id := aws.ToString(in.Bucket), aws.ToString(in.Key), aws.ToString(in.UploadId)
-	if !filepath.IsLocal(id) || strings.ContainsAny(id, "./") {
-		return out, "", s3err.GetNoSuchUploadErr(id)
+	parts, turn, err := b.takeTurn(in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, "", err
 	}
-	turn := &b.completing[maphash.String(b.seed, id)%uint64(len(b.completing))]
-	turn.Lock()
 	defer turn.Unlock()
 	err = b.publish(in.Bucket, in.Key, func() error {
-		parts := filepath.Join(bucket, posix.MetaTmpMultipartDir, fmt.Sprintf("%x", sha256.Sum256([]byte(key))), id)
 		if uploadOf(bucket, key) == id {
 			// A crash may have left some of the parts of an upload that was completed.
 			if err := os.RemoveAll(parts); err != nil {

@@ -2,15 +2,18 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/versity/versitygw/backend/posix"
 )
@@ -29,7 +32,7 @@ const (
 
 func segmentName(number, marker uint64) string { return fmt.Sprintf(segmentFormat, number, marker) }
 
-// The kinds of record.
+// The kinds of record, which replay takes in the order of their letters.
 const (
 	putRecord    = 'P'
 	deleteRecord = 'D'
@@ -132,7 +135,8 @@ func replay(folder string) error {
 				"but if the machine lost power that can lose the objects of the minute before", name, err)
 		}
 	}
-	for _, r := range last {
+	// Deletes go first, since a later put may need the name of a deleted object for a folder, or that of its folder for a file.
+	for _, r := range slices.SortedFunc(maps.Values(last), func(a, b record) int { return cmp.Compare(a.kind, b.kind) }) {
 		// The bucket's folder may have been renamed.
 		_, key, _ := strings.Cut(r.path, "/")
 		path, err := objectPath(new(filepath.Dir(folder)), &key)
@@ -160,8 +164,11 @@ func (r record) redo(folder, path string) error {
 		return nil
 	}
 	if err := unlink(path); err != nil || r.kind == deleteRecord {
+		newFolders().prune(path)
 		return err
 	}
+	// An empty folder is in the way if its removal did not reach the disk.
+	_ = syscall.Rmdir(path)
 	staged, err := stageNew(folder, path, object)
 	if errors.Is(err, fs.ErrExist) {
 		// A folder has the name, or an object has that of a folder above. So this object's own write had failed.
@@ -171,7 +178,12 @@ func (r record) redo(folder, path string) error {
 		return err
 	}
 	defer staged.close()
-	return name(staged, path)
+	if err := name(staged, path); !errors.Is(err, syscall.ENAMETOOLONG) {
+		return err
+	}
+	// No file can have the name, so its own write had failed too.
+	newFolders().prune(path)
+	return nil
 }
 
 func holds(path string, object smallObject) bool {

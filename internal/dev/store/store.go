@@ -133,8 +133,9 @@ func serve(ctx context.Context, cfg Config, address string, files *backend) erro
 		MultipartMaxParts: 10000,
 		S3Options: []s3api.Option{
 			s3api.WithOnListen(ready),
+			s3api.WithMiddleware("/", receiveBody),
 			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),
-			s3api.WithMiddleware("/", finishChunkedBody),
+			s3api.WithMiddleware("/", noteReadBack),
 		},
 	})
 }

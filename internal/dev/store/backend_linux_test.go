@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/versity/versitygw/backend/posix"
+	"github.com/versity/versitygw/s3response"
+)
+
+// replayed replays records in a new bucket, on whose disk the given files are.
+func replayed(t *testing.T, files []string, records ...record) error {
+	t.Chdir(t.TempDir())
+	frame := make([]byte, frameHeaderBytes)
+	for _, r := range records {
+		frame = r.appendTo(frame)
+	}
+	sealFrame(frame, testMarker)
+	for _, path := range append(files, filepath.Join("bucket", posix.MetaTmpDir, segmentName(1, testMarker))) {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o750), os.WriteFile(path, frame, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return replayJournals()
+}
+
+func TestAJournalWithANameThatNoFileCanHaveIsReplayed(t *testing.T) {
+	long := strings.Repeat("n", 256)
+	err := replayed(t, []string{"bucket/a/other"},
+		record{kind: deleteRecord, path: "bucket/a/" + long}, record{putRecord, "bucket/b/" + long, []byte("x")}, record{putRecord, "bucket/c", []byte("rows")})
+	if got, _ := os.ReadFile("bucket/c"); err != nil || string(got) != "rows" {
+		t.Errorf("got %q, %.100v", got, err)
+	}
+}
+
+func TestReplayKeepsAPutWhoseNameADeleteFreed(t *testing.T) {
+	var onDisk, kept []string
+	var records []record
+	for i := range 20 {
+		object, folder := fmt.Sprint("bucket/object", i), fmt.Sprint("bucket/folder", i)
+		onDisk, kept = append(onDisk, object, folder+"/x"), append(kept, object+"/x", folder)
+	}
+	for i := range onDisk {
+		records = append(records, record{kind: deleteRecord, path: onDisk[i]}, record{putRecord, kept[i], []byte("rows")})
+	}
+	if err := replayed(t, onDisk, records...); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range kept {
+		if got, err := os.ReadFile(path); string(got) != "rows" {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+func TestAnAbortWaitsForACompletion(t *testing.T) {
+	t.Chdir(t.TempDir())
+	b, err := openBackend(".", "bucket", false)
+	if err == nil {
+		err = ensureBucket(t.Context(), b.Posix, b.bucket, "owner")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	u, err := b.CreateMultipartUpload(t.Context(), s3response.CreateMultipartUploadInput{Bucket: &b.bucket, Key: new("a")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	parts, turn, _ := b.takeTurn(&u.Bucket, &u.Key, &u.UploadId)
+	aborted := make(chan error)
+	go func() {
+		aborted <- b.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: &u.Bucket, Key: &u.Key, UploadId: &u.UploadId})
+	}()
+	time.Sleep(200 * time.Millisecond) // An abort that does not wait has long ended.
+	if _, err := os.Stat(parts); err != nil {
+		t.Errorf("the parts went in another call's turn: %v", err)
+	}
+	turn.Unlock()
+	if err := <-aborted; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASilentSenderLosesItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := net.Pipe()
+		if _, err := (&arrivingBody{from: conn, conn: conn, patience: bodySilence}).Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error(err)
+		}
+	})
+}

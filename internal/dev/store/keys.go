@@ -1,0 +1,64 @@
+package store
+
+import (
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/versity/versitygw/backend/posix"
+	"github.com/versity/versitygw/s3err"
+)
+
+// These are the limits of the file systems that the store runs on.
+const (
+	maxNameBytes = 255
+	maxPathBytes = 4095
+)
+
+// overwriting matches the name that versitygw gives a new object for a moment, on its way to an old one's.
+var overwriting = regexp.MustCompile(`(?s)^\..+\.sgwtmp\.\d+$`)
+
+func isOverwriting(name string) bool {
+	return strings.HasPrefix(name, ".") && overwriting.MatchString(name)
+}
+
+// objectPath refuses keys that are not plain paths, such as "a/", "a//b" and "../a". A file system
+// would give them the name of another key, of a folder, or of something outside the bucket.
+func objectPath(bucket, key *string) (string, error) {
+	path := aws.ToString(bucket) + "/" + aws.ToString(key)
+	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || isOverwriting(filepath.Base(path)) {
+		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	return filepath.FromSlash(path), nil
+}
+
+// checkNewKey refuses a key that no file can have, or that a listing would not show as it is.
+func checkNewKey(path string) error {
+	if len(path) > maxPathBytes {
+		return s3err.GetKeyTooLongErr(int64(len(path)), maxPathBytes)
+	}
+	for name := range strings.SplitSeq(filepath.ToSlash(path), "/") {
+		if len(name) > maxNameBytes {
+			return s3err.GetKeyTooLongErr(int64(len(name)), maxNameBytes)
+		}
+		if name == posix.MetaTmpDir || strings.ContainsFunc(name, notInXML) {
+			return s3err.GetAPIError(s3err.ErrInvalidURI)
+		}
+	}
+	return nil
+}
+
+func notInXML(r rune) bool {
+	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff
+}
+
+// newObjectPath is objectPath for a write.
+func newObjectPath(bucket, key *string) (string, error) {
+	path, err := objectPath(bucket, key)
+	if err != nil {
+		return "", err
+	}
+	return path, checkNewKey(path)
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/versity/versitygw/backend/meta"
+	"github.com/versity/versitygw/backend/posix"
+)
+
+// removeLeftovers removes what a crash left of writes that were never acknowledged, and that no listing would show:
+// the new copy of an object that was being overwritten, and parts that belong to no upload.
+func removeLeftovers() error {
+	own, err := filepath.Glob(filepath.Join("*", posix.MetaTmpDir))
+	for _, folder := range own {
+		bucket := filepath.Dir(folder)
+		err = errors.Join(err, removeHiddenCopies(bucket), removeStrayParts(bucket))
+	}
+	return err
+}
+
+func removeHiddenCopies(bucket string) error {
+	// With the slash, the walk also enters a bucket that is a link to a folder.
+	return filepath.WalkDir(bucket+"/", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !isOverwriting(entry.Name()) {
+			return nil //nolint:nilerr // A folder that cannot be read, such as lost+found, is no reason to serve nothing.
+		}
+		defer newFolders().prune(path)
+		return unlink(path)
+	})
+}
+
+func removeStrayParts(bucket string) error {
+	keys, _ := os.ReadDir(filepath.Join(bucket, posix.MetaTmpMultipartDir)) // It is absent before the first upload.
+	var failed error
+	for _, key := range keys {
+		folder := filepath.Join(posix.MetaTmpMultipartDir, key.Name())
+		if _, err := (meta.XattrMeta{}).RetrieveAttribute(nil, bucket, folder, keyAttribute); errors.Is(err, meta.ErrNoSuchKey) {
+			failed = errors.Join(failed, os.RemoveAll(filepath.Join(bucket, folder)))
+		}
+	}
+	return failed
+}
