@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"hash/crc32"
 	"hash/crc64"
@@ -60,7 +61,7 @@ func (s *Store) sendBody(ctx context.Context, r request, body payload, mode int3
 	withSums.header, withSums.body = header, body.SectionReader
 	err = s.send(ctx, withSums, func(answer *http.Response) error {
 		answered = answer.Header
-		return nil
+		return checkStored(answer)
 	})
 	switch checked := answered.Get(crcHeader) == header.Get(crcHeader); {
 	case mode == sendMD5:
@@ -76,6 +77,17 @@ func (s *Store) sendBody(ctx context.Context, r request, body payload, mode int3
 		}
 	}
 	return answered, err
+}
+
+// checkStored refuses an answer to a PUT that has only the status of a success. A true one has an ETag, and no document.
+func checkStored(answer *http.Response) error {
+	if err := readDocument(answer, &struct{}{}); refusalIn(err).status != 0 {
+		return err
+	}
+	if answer.Header.Get("Etag") == "" {
+		return errors.New("the answer has no ETag, so nothing shows that the bytes were stored")
+	}
+	return nil
 }
 
 // unsupported reports whether a refusal may mean that the server lacks a feature which the request used.

@@ -31,7 +31,8 @@ func clearKeys(t *testing.T) string {
 // signers returns the access key of each of n requests.
 func signers(t *testing.T, n int) (string, error) {
 	seen := make(chan string, n)
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"x"`)
 		_, scope, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
 		key, _, _ := strings.Cut(scope, "/")
 		seen <- key + r.Header.Get("X-Amz-Security-Token")

@@ -40,13 +40,25 @@ func (s *Store) head(ctx context.Context, c call, asked http.Header) (header htt
 		// The answer to a HEAD has no error document, so its status must stand for the code.
 		switch refusal := refusalIn(err); refusal.status {
 		case http.StatusNotFound:
-			return errAbsent
+			return s.confirmAbsent(ctx, c.path)
 		case http.StatusServiceUnavailable:
 			refusal.Code, refusal.Message = "SlowDown", "the server answered 503"
 		}
 		return err
 	})
 	return header, size, err
+}
+
+// confirmAbsent follows the 404 of a HEAD, which a proxy or a missing bucket gives too. The answer to a GET says which it is.
+func (s *Store) confirmAbsent(ctx context.Context, path string) error {
+	err := s.send(ctx, request{method: http.MethodGet, path: path, header: http.Header{"Range": {"bytes=0-0"}}}, nil)
+	switch refusal := refusalIn(err); {
+	case refusal.Code == noSuchKey:
+		return errAbsent
+	case err == nil, refusal.status == http.StatusRequestedRangeNotSatisfiable:
+		return errors.New("the server says both that the object is there and that it is not")
+	}
+	return err
 }
 
 // List returns, in order, up to PageSize objects under prefix whose paths sort after the given one.

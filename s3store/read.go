@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -97,7 +98,11 @@ func (r *rangeReader) request(try context.Context, p []byte) (int, error) {
 		r.endRequest()
 		return 0, errors.New("the server did not answer with the range that was asked for")
 	}
-	if answer.ContentLength >= 0 {
+	// It may also answer with less than the range, which is the object's end only if that is the size it gives.
+	_, total, _ := strings.Cut(answer.Header.Get("Content-Range"), "/")
+	if size, err := strconv.ParseInt(total, 10, 64); err == nil {
+		r.left = min(r.left, max(0, size-r.offset))
+	} else if answer.StatusCode != http.StatusPartialContent && answer.ContentLength >= 0 {
 		r.left = min(r.left, answer.ContentLength)
 	}
 	// The try's own time limit covers this read.

@@ -113,6 +113,7 @@ func TestBodiesKeepTheirMD5UnlessTheServerChecksCRC32C(t *testing.T) {
 			} else if r.Header.Get("Content-Md5") == "" {
 				t.Error("a body was sent that the server could not check")
 			}
+			w.Header().Set("ETag", `"x"`)
 		})
 		for range 3 {
 			if err := put(t.Context(), s, "a", []byte("x")); err != nil {
@@ -155,6 +156,38 @@ func TestAFailureInsideASuccessfulAnswerIsAFailure(t *testing.T) {
 		refuse(w, r, http.StatusOK, "InternalError")
 	})
 	wantOutage(t, s.Copy(t.Context(), "a", "b", 1), "InternalError")
+	wantOutage(t, put(t.Context(), s, "a", []byte("x")), "InternalError")
+}
+
+func TestAPutThatIsAnsweredWithNoETagIsNotStored(t *testing.T) {
+	s := through(t, nil, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { fmt.Fprint(w, "<html>Welcome</html>") })
+	wantOutage(t, put(t.Context(), s, "a", []byte("x")), "no ETag")
+}
+
+func TestOnlyTheStoresOwnWordMakesAnObjectAbsent(t *testing.T) {
+	for code, absent := range map[string]bool{"": false, "NoSuchBucket": false, noSuchKey: true} {
+		s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) { refuse(w, r, http.StatusNotFound, code) })
+		_, statErr := s.Stat(t.Context(), "a")
+		_, _, sumErr := s.Checksum(t.Context(), "a")
+		for _, err := range []error{statErr, sumErr, s.Verify(t.Context(), "a", 1<<20, 0)} {
+			if err == nil || errors.Is(err, fs.ErrNotExist) != absent {
+				t.Errorf("a 404 with the code %q gave %v", code, err)
+			}
+		}
+	}
+}
+
+func TestARangeThatTheServerCutsShortIsNoEnd(t *testing.T) {
+	data := randomBytes(1000)
+	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		var first int
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first)
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, first+299))
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	})
+	if got, err := get(t.Context(), s, "a", 5, 2000); err != nil || !bytes.Equal(got, data[5:]) {
+		t.Errorf("read %d bytes: %v", len(got), err)
+	}
 }
 
 func TestEveryNewObjectAsksForEncryption(t *testing.T) {
@@ -173,6 +206,7 @@ func TestEveryNewObjectAsksForEncryption(t *testing.T) {
 			w.Header().Set("Content-Length", strconv.Itoa(partBytes+1))
 			return
 		}
+		w.Header().Set("ETag", `"x"`)
 		fmt.Fprint(w, "<Result><UploadId>u</UploadId></Result>")
 	})
 	s.encryption, _ = encryptionHeaders(&tampv1.Store{Encryption: "aws:kms", EncryptionKey: "alias/tamp"})

@@ -368,6 +368,7 @@ func TestAFolderRaceOnAnotherServerIsRetried(t *testing.T) {
 	for code, status := range map[string]int{"ExistingObjectIsDirectory": http.StatusConflict, "AccessDenied": http.StatusForbidden} {
 		var requests atomic.Int64
 		s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+			w.Header().Set("ETag", `"x"`)
 			if requests.Add(1) == 1 {
 				refuse(w, r, status, code)
 			}

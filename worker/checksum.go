@@ -87,16 +87,3 @@ func (in *verifiedInput) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
-
-func checksumAndRewind(body io.ReadSeeker, size int64) (uint32, error) {
-	start, err := body.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return 0, err
-	}
-	sum, err := Checksum(io.LimitReader(body, size))
-	if err != nil {
-		return 0, err
-	}
-	_, err = body.Seek(start, io.SeekStart)
-	return sum, err
-}

@@ -81,13 +81,20 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 }
 
 // Upload stores an output that is already at hand. It returns a file with its path, size and checksum,
-// for the caller to complete.
+// for the caller to complete. It fails if the body changes meanwhile.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
-	checksum, err := checksumAndRewind(body, size)
+	steady, checksum, err := newSteadyBody(body, size)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read output %s: %w", name, err)
 	}
-	return t.put(ctx, name, body, size, checksum)
+	file, err := t.put(ctx, name, io.NewSectionReader(steady, 0, size), size, checksum)
+	if steady.changed.Load() {
+		if down, ok := errors.AsType[*StoreDownError](err); ok {
+			t.outage.CompareAndSwap(down, nil)
+		}
+		return nil, fmt.Errorf("cannot upload output %s: %w", name, errChanged)
+	}
+	return file, err
 }
 
 func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size int64, checksum uint32) (*tampv1.File, error) {

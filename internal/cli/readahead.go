@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"hash"
 	"io"
 	"sync"
 
@@ -51,6 +52,14 @@ func (r *readAhead) Get(ctx context.Context, path string, offset, length int64) 
 		}
 	}
 	return r.Store.Get(ctx, path, offset, length)
+}
+
+// Checksum implements [worker.Checksummer], which the embedded interface would hide.
+func (r *readAhead) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
+	if store, ok := r.Store.(worker.Checksummer); ok {
+		return store.Checksum(ctx, path)
+	}
+	return nil, nil, nil
 }
 
 // advance moves the fetches up to a file, and returns that file's if it has one.

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"hash"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -75,5 +77,23 @@ func TestReadingAheadGivesWhatTheStoreWould(t *testing.T) {
 	}
 	if _, err := read(ahead, "lost", 0, 4); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a lost object gave %v", err)
+	}
+}
+
+type summingStore struct{ namesStore }
+
+func (*summingStore) Checksum(context.Context, string) (hash.Hash, []byte, error) {
+	return crc32.NewIEEE(), []byte("else"), nil
+}
+
+func TestAScanChecksAFileAgainstTheStoresChecksum(t *testing.T) {
+	file := &tampv1.File{Path: "imported", Bytes: 8}
+	task := worker.NewTask(&tampv1.Lease{}, newReadAhead(&summingStore{}, []*tampv1.Run{{Files: []*tampv1.File{file}}}), nil)
+	body, err := task.Open(t.Context(), file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadAll(body); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("a damaged file gave %v", err)
 	}
 }
