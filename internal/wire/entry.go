@@ -34,13 +34,18 @@ func EntryLevel(data []byte) int {
 	return int(data[0])
 }
 
+// framingBytes is at least what an entry's header takes, and what it adds to each command's Size.
+const framingBytes = 24
+
+// EntryBytes is the most that a command adds to an entry.
+func (x *Command) EntryBytes() int { return framingBytes + x.Size() }
+
 // EncodeEntry returns an entry as the log holds it.
 func EncodeEntry(entry *Entry) []byte {
-	const framingBytes = 16
 	size := framingBytes
 	for i, cmd := range entry.GetCommands() {
 		Prefetch(entry.GetCommands(), i)
-		size += framingBytes + cmd.Size()
+		size += cmd.EntryBytes()
 	}
 	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))
 	b = binary.AppendUvarint(b, uint64(entry.GetAgeMs()))

@@ -269,6 +269,9 @@ type Parcel struct {
 	Forwards      []*Forward      `protobuf:"bytes,4,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	Reports       []*Report       `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	Loads         []*Load         `protobuf:"bytes,150,rep,name=loads,proto3" json:"loads,omitempty"`
+	// A parcel that is too large for one message comes marshalled, as the pieces of several that hold nothing else.
+	Piece         []byte `protobuf:"bytes,151,opt,name=piece,proto3" json:"piece,omitempty"`
+	LastPiece     bool   `protobuf:"varint,152,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +346,20 @@ func (x *Parcel) GetLoads() []*Load {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *Parcel) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *Parcel) GetLastPiece() bool {
+	if x != nil {
+		return x.LastPiece
+	}
+	return false
 }
 
 type ShardMessage struct {
@@ -893,14 +910,17 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"\xa3\x02\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\xda\x02\n" +
 	"\x06Parcel\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12#\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x0f.tamp.wire.LaneR\x04lane\x12>\n" +
 	"\x0eshard_messages\x18\x03 \x03(\v2\x17.tamp.wire.ShardMessageR\rshardMessages\x12.\n" +
 	"\bforwards\x18\x04 \x03(\v2\x12.tamp.wire.ForwardR\bforwards\x12+\n" +
 	"\areports\x18\x05 \x03(\v2\x11.tamp.wire.ReportR\areports\x12&\n" +
-	"\x05loads\x18\x96\x01 \x03(\v2\x0f.tamp.wire.LoadR\x05loads\"Y\n" +
+	"\x05loads\x18\x96\x01 \x03(\v2\x0f.tamp.wire.LoadR\x05loads\x12\x15\n" +
+	"\x05piece\x18\x97\x01 \x01(\fR\x05piece\x12\x1e\n" +
+	"\n" +
+	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +

@@ -196,8 +196,8 @@ func (b *Batcher[T]) takeTurn(batch []T, q *queue[T], taken *Size, limit Size) [
 		batch = append(batch, first.item)
 		*taken = Size{taken.Items + first.work, taken.Bytes + first.bytes}
 		b.size = Size{b.size.Items - 1, b.size.Bytes - first.bytes}
-		// A small item still takes one of the entry's places.
-		if cost := max(first.bytes, limit.Bytes/limit.Items); q.kind == &b.others {
+		// A small item still takes as many of the entry's places as its work.
+		if cost := max(first.bytes, min(first.work, limit.Items)*(limit.Bytes/limit.Items)); q.kind == &b.others {
 			b.othersAhead += cost
 		} else {
 			b.othersAhead -= cost

@@ -89,6 +89,7 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.entries++
+	c.hiddenWork = 0
 	c.checkpointBefore(timeMs)
 	if timeMs/sweepSlabsEveryMs > c.timeMs/sweepSlabsEveryMs {
 		c.slabPool.BeginSweep()

@@ -98,6 +98,7 @@ type Catalog struct {
 	entries        uint64 // Applied by this process.
 	followed       followed
 	observer       Observer
+	hiddenWork     int  // See HiddenWork.
 	replaying      bool // Nobody reads the outcomes of the entry being applied.
 	scratch
 	ranking ranking

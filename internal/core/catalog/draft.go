@@ -21,11 +21,14 @@ type draft struct {
 	packedBytes int
 }
 
-func (m *Merge) drafts() []draft {
-	runs := m.Runs()
+func (c *Catalog) drafts(m *Merge) []draft { return c.draftsIn(m.Table, m.Span()) }
+
+func (c *Catalog) draftsIn(t *Table, s Span) []draft {
+	runs := t.Around(s, 0, nil)
 	drafts := make([]draft, len(runs))
 	for i := range runs {
 		facts := runs[i].Facts()
+		c.hiddenWork += int(facts.Files) / filesPerWork
 		drafts[i] = draft{runs[i].Place, facts, runs[i].AppendFiles(make([]File, 0, facts.Files)), runs[i].PackedBytes()}
 	}
 	return drafts
@@ -81,9 +84,9 @@ func (d *draft) absorb(next *draft) bool {
 	return true
 }
 
-// saveDrafts replaces a merge's runs. One that has no files left gives its numbers to the run before it,
+// saveDrafts replaces the runs in a span of a merge. One that has no files left gives its numbers to the run before it,
 // so that the cell goes on counting from where it was.
-func (c *Catalog) saveDrafts(m *Merge, drafts []draft) {
+func (c *Catalog) saveDrafts(m *Merge, s Span, drafts []draft) {
 	var kept []*draft
 	for i := range drafts {
 		if d := &drafts[i]; len(d.files) > 0 {
@@ -96,5 +99,5 @@ func (c *Catalog) saveDrafts(m *Merge, drafts []draft) {
 	for _, d := range kept {
 		packed = m.Table.appendLive(packed, d.Place, d.facts, d.files)
 	}
-	c.replaceRuns(m.Table, m.Span(), packed)
+	c.replaceRuns(m.Table, s, packed)
 }

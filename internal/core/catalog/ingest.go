@@ -59,7 +59,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 		return answer
 	}
 	if r := req.Rare.GetReplace(); r != nil {
-		if answer := t.judgeReplacement(r); answer != nil {
+		if answer := c.judgeReplacement(t, r); answer != nil {
 			return c.refuseForGood(l, req, answer)
 		}
 	}

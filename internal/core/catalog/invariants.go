@@ -112,7 +112,7 @@ func (c *Catalog) checkTable(t *Table) error {
 			}
 		}
 		if j.merge != nil {
-			live.WriteString(filesOfPart(j.part, j.merge.drafts()))
+			live.WriteString(filesOfPart(j.part, c.drafts(j.merge)))
 		}
 		if live.String() != j.inputs || !slices.IsSorted(j.Positions()) {
 			return fmt.Errorf("job %d has inputs that are not the live runs it reserves", j.ID)

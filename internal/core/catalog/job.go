@@ -203,7 +203,7 @@ func (c *Catalog) endJob(j *Job) {
 	t := j.Table
 	j.ended = true
 	if j.merge != nil {
-		j.merge.jobs = slices.DeleteFunc(j.merge.jobs, func(other *Job) bool { return other == j })
+		j.merge.dropPart(j)
 	} else {
 		for _, position := range j.positions {
 			t.reserved.Set(position, false)
@@ -268,10 +268,16 @@ func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
 			c.giveUp(m)
 		}
 	}
-	for _, j := range jobsOf(t) {
+	var matching []*Job
+	for _, j := range t.jobList {
 		if slices.ContainsFunc(j.spans, match) {
-			c.cancel(j)
+			matching = append(matching, j)
 		}
+	}
+	c.hiddenWork += len(t.jobList) / jobsPerWork
+	slices.SortFunc(matching, byJobID)
+	for _, j := range matching {
+		c.cancel(j)
 	}
 }
 

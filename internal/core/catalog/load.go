@@ -134,7 +134,7 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
 	case m != nil:
 		if r.merge != m {
-			r.merge, r.drafts = m, m.drafts()
+			r.merge, r.drafts = m, c.drafts(m)
 		}
 		j = c.addPart(m, JobID(saved.GetId()), saved.GetPart(), r.drafts)
 	default:

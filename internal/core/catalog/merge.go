@@ -152,7 +152,7 @@ func (c *Catalog) startRound(m *Merge, round *wire.MergeRound) bool {
 		c.finishMerge(m)
 		return false
 	}
-	drafts := m.drafts()
+	drafts := c.drafts(m)
 	for i, part := range parts {
 		if (i > 0 && !inOrder(parts[i-1], part)) || c.addPart(m, c.lastJob+1, part, drafts) == nil {
 			c.giveUp(m)
@@ -211,9 +211,27 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 	return string(packed)
 }
 
+// spanChangedBy returns the runs that a part's commit packs again. Level 1 works out the facts of all the merge's anew.
+func (c *Catalog) spanChangedBy(j *Job) Span {
+	if c.AtLevel2() && j.part.GetPosition() != 0 {
+		return j.spans[0]
+	}
+	return j.merge.Span()
+}
+
+// dropPart takes a part out of the merge's list. That is quick for the first, so all of them go in linear time.
+func (m *Merge) dropPart(j *Job) {
+	if i, _ := slices.BinarySearchFunc(m.jobs, j, byJobID); i > 0 {
+		m.jobs = slices.Delete(m.jobs, i, i+1)
+	} else {
+		m.jobs[0], m.jobs = nil, m.jobs[1:]
+	}
+}
+
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
 func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
-	m, drafts := j.merge, j.merge.drafts()
+	m, changed := j.merge, c.spanChangedBy(j)
+	drafts := c.draftsIn(j.Table, changed)
 	at := func(position Position) int {
 		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
 	}
@@ -234,7 +252,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 		}
 	}
 	target.insert(outputs)
-	c.saveDrafts(m, drafts)
+	c.saveDrafts(m, changed, drafts)
 	if m.BetweenRounds() {
 		c.observer.RoundEnded(m)
 	}
@@ -242,7 +260,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 
 // finishMerge moves each run into the one before it, where no files of theirs overlap, and ends the merge.
 func (c *Catalog) finishMerge(m *Merge) {
-	drafts, moved := m.drafts(), false
+	drafts, moved := c.drafts(m), false
 	for target, i := 0, 1; i < len(drafts); i++ {
 		if drafts[target].absorb(&drafts[i]) {
 			moved = true
@@ -251,7 +269,7 @@ func (c *Catalog) finishMerge(m *Merge) {
 		}
 	}
 	if moved {
-		c.saveDrafts(m, drafts)
+		c.saveDrafts(m, m.Span(), drafts)
 	}
 	c.giveUp(m)
 }

@@ -28,12 +28,14 @@ func conflict(format string, args ...any) *wire.Outcome {
 }
 
 // judgeReplacement returns nil if the cells are as they were read, and otherwise the answer.
-func (t *Table) judgeReplacement(r *tampv1.Replacement) *wire.Outcome {
+func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcome {
 	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
 	}
-	now, ok := t.cellVersions(r.GetCells())
-	if !ok {
+	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
+	c.hiddenWork += scan.work()
+	now := scan.versions
+	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
 	for i, read := range r.GetRead() {
@@ -60,25 +62,33 @@ func (v cellVersion) conflict() *wire.Outcome {
 	return conflict("%s was written to at version %d, after it was read: read the cells again", v.Describe(), v.written)
 }
 
-// cellVersions reports false if that would take too long.
-func (t *Table) cellVersions(cells *tampv1.Cells) (versions []cellVersion, ok bool) {
-	runs := 0
+// A cellScan is what some cells hold now, and what it took to find out.
+type cellScan struct {
+	versions    []cellVersion
+	runs, seeks int
+	whole       bool // It ended within its limits.
+}
+
+func (s *cellScan) work() int { return (s.runs + s.seeks*runsPerSeek) / runsPerWork }
+
+func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellScan) {
 	visit := func(run *Run) bool {
 		if t.Live(run) {
-			if len(versions) == 0 || versions[len(versions)-1].Cell != run.Cell {
-				versions = append(versions, cellVersion{Cell: run.Cell})
+			if len(s.versions) == 0 || s.versions[len(s.versions)-1].Cell != run.Cell {
+				s.versions = append(s.versions, cellVersion{Cell: run.Cell})
 			}
-			last := &versions[len(versions)-1]
+			last := &s.versions[len(s.versions)-1]
 			last.written = max(last.written, run.Facts().Written)
 		}
-		runs++
-		return runs <= maxReplacedRuns
+		s.runs++
+		return s.runs <= maxRuns
 	}
 	end := runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}
-	for seeks := 0; end.More && runs <= maxReplacedRuns && seeks < maxReplacementSeeks; seeks++ {
+	for ; end.More && s.runs <= maxRuns && s.seeks < maxSeeks; s.seeks++ {
 		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, visit)
 	}
-	return versions, !end.More
+	s.whole = !end.More
+	return s
 }
 
 // dropReplaced precedes the adding of a result's runs.

@@ -111,7 +111,7 @@ func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 		}
 	}
 	c.endJob(j)
-	drafts := j.merge.drafts()
+	drafts := c.drafts(j.merge)
 	for _, part := range parts {
 		pieces = append(pieces, c.addPart(j.merge, c.lastJob+1, part, drafts))
 	}
@@ -132,7 +132,7 @@ func (c *Catalog) isolateFile(j *Job, position Position, path string) []*Job {
 	c.giveUp(j.merge)
 	m := c.startMerge(t, j.spans[0].Cell, []Position{position}, nil)
 	m.saved.Ending = true
-	return []*Job{c.addPart(m, c.lastJob+1, part, m.drafts())}
+	return []*Job{c.addPart(m, c.lastJob+1, part, c.drafts(m))}
 }
 
 func runsOf(packed string) (runs []Run) {

@@ -15,9 +15,30 @@ import (
 // may ignore cut keys although it says otherwise.
 const maxCutRounds = 3
 
-// A round is logged as one command, so it must stay well below the largest message between members. One that
-// would be larger uses fewer cut keys, and leaves the others to later rounds.
-const maxRoundBytes = 4 << 20
+// A round is logged as one command, and applied in one step. One that would be larger than these uses fewer cut
+// keys, or takes only the first parts. The other cuts are left to later rounds, and the other packs to a later merge.
+const maxRoundBytes, maxRoundParts = wire.MaxEntryBytes / 2, 8192
+
+// cutRounds returns how many rounds of cuts a merge of some runs may have. It has more if they cannot each cover all of it.
+func cutRounds(runs []catalog.Run) uint64 {
+	var files, packedBytes uint64
+	for i := range runs {
+		files, packedBytes = files+runs[i].Facts().Files, packedBytes+uint64(runs[i].PackedBytes())
+	}
+	return maxCutRounds * (1 + max(files/maxRoundParts, packedBytes/maxRoundBytes))
+}
+
+// fitRound returns as many of the first parts as one round may have. One part is smaller than the runs that it is made from.
+func fitRound(parts []*wire.Part) []*wire.Part {
+	const framingBytes = 8
+	n := 0
+	for bytes := 0; n < min(len(parts), maxRoundParts); n++ {
+		if bytes += parts[n].SizeVT() + framingBytes; bytes > maxRoundBytes && n > 0 {
+			break
+		}
+	}
+	return parts[:n]
+}
 
 // A partPlanner divides a merge into jobs. See catalog.Merge for why they are safe.
 type partPlanner struct {
@@ -75,7 +96,7 @@ func (d *Dispatcher) planNextRound() {
 		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
-		p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && state.GetRounds() < maxCutRounds}
+		p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && uint64(state.GetRounds()) < cutRounds(m.Runs())}
 		if state.GetMayDropTombstones() {
 			p.oldest = m.Span().First
 		}
@@ -93,14 +114,20 @@ func (d *Dispatcher) planNextRound() {
 
 // round returns the cuts that are needed or, if there are none, the packs.
 func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
-	for spacing := 1; p.mayCut; spacing *= 2 {
-		parts = nil
-		for i := range islands {
+	for spacing := 1; p.mayCut && spacing <= 2*maxRunFiles; spacing *= 2 {
+		var cuts []*wire.Part
+		for i := 0; i < len(islands) && len(cuts) < maxRoundParts; i++ {
 			if !p.spares(&islands[i]) {
-				parts = append(parts, p.cuts(&islands[i], spacing)...)
+				cuts = append(cuts, p.cuts(&islands[i], spacing)...)
 			}
 		}
-		if (&wire.MergeRound{Parts: parts}).SizeVT() <= maxRoundBytes || spacing > maxRunFiles {
+		if len(cuts) == 0 {
+			break
+		}
+		// They are in key order, so the first ones free whole islands, and leave the rest as it was.
+		parts = fitRound(cuts)
+		// Wider spacing is for a few files with many cuts each. It would gain little where there are many files.
+		if len(parts) == len(cuts) || len(parts) > widest(p.policy) {
 			break
 		}
 	}
@@ -211,11 +238,14 @@ func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
 	var (
 		first, packedBytes int
 		bytes              uint64
+		others             []*wire.Part // Those that free no tombstone.
 	)
 	endBefore := func(end int) {
 		// A lone small file would come out as it went in.
-		if pack := islands[first:end]; len(pack) > 1 || (len(pack) == 1 && (len(pack[0].Files) > 1 || p.frees(&pack[0]))) {
+		if pack := islands[first:end]; slices.ContainsFunc(pack, func(island catalog.Island) bool { return p.frees(&island) }) {
 			parts = append(parts, catalog.PackOf(pack))
+		} else if len(pack) > 1 || (len(pack) == 1 && len(pack[0].Files) > 1) {
+			others = append(others, catalog.PackOf(pack))
 		}
 		first, bytes, packedBytes = end, 0, 0
 	}
@@ -232,5 +262,8 @@ func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
 		bytes, packedBytes = bytes+island.Bytes, packedBytes+island.PackedBytes
 	}
 	endBefore(len(islands))
+	// If not all fit, those that free tombstones go first, so that purge after purge gets through them.
+	parts = fitRound(append(parts, others...))
+	slices.SortFunc(parts, func(a, b *wire.Part) int { return slices.Compare(a.GetMinKey(), b.GetMinKey()) })
 	return parts
 }

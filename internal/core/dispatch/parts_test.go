@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -59,5 +60,56 @@ func TestOneRoundOfCutsStaysSmallWhateverItsKeys(t *testing.T) {
 	round := &wire.MergeRound{Parts: p.round([]catalog.Island{island})}
 	if len(round.Parts) != wideRuns || round.SizeVT() > 4<<20 {
 		t.Errorf("the round has %d parts in %d bytes", len(round.Parts), round.SizeVT())
+	}
+}
+
+// A purge holds runs whatever their metadata, so it may have more parts than one command can list.
+func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
+	const runs, files, keyBytes = 6, 240, 4000
+	r := newRig(t, nil, "t")
+	r.cuts = true
+	commit := func(lease *wire.Outcome, files []*tampv1.File, drops *tampv1.Drops) {
+		token := lease.GetLease().GetToken()
+		for n, f := range files {
+			f.Path = fmt.Sprint(rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
+		}
+		r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Files: files}}, Drops: drops})}})
+	}
+	for run := range runs {
+		var list []*tampv1.File
+		for n := range files {
+			key := fmt.Appendf(nil, "%0*d", keyBytes, run*files+n)
+			list = append(list, &tampv1.File{Bytes: 1 << 30, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64(1))})
+		}
+		commit(r.apply(beginIngest("t")), list, nil)
+	}
+	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Merge: &tampv1.Cells{}}}})
+	for g := r.plan("w"); g != nil; g = r.plan("w") {
+		if size := commandOf(g).EntryBytes(); size > wire.MaxEntryBytes*2/3 {
+			t.Fatalf("a grant takes %d bytes", size)
+		}
+		job, drops := r.grant(g), &tampv1.Drops{}
+		for _, run := range inputs(job) {
+			drops.Tombstones += uint64(len(run.GetFiles()))
+		}
+		commit(job, nil, drops)
+	}
+	if left := r.catalog.Table("t").Info().GetFiles(); left != 0 {
+		t.Errorf("%d files of tombstones are left", left)
+	}
+}
+
+func TestARoundHasABoundedNumberOfParts(t *testing.T) {
+	const files = 5 * maxRoundParts
+	key := func(n int) string { return fmt.Sprintf("%08d", n) }
+	chain, lone := catalog.Island{Bytes: files << 30}, []catalog.Island(nil)
+	for n := range files {
+		f := catalog.FileOutline{Position: catalog.Position(1 + n%2), Bytes: 1 << 30, MinKey: key(2 * n), MaxKey: key(2*n + 3), Tombstones: runstore.DeclaredTombstones}
+		chain.Files = append(chain.Files, f)
+		lone = append(lone, catalog.Island{Files: []catalog.FileOutline{f}, MinKey: f.MinKey, MaxKey: f.MinKey, Bytes: f.Bytes})
+	}
+	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true, purge: true, oldest: 1}
+	if cuts, packs := len(p.round([]catalog.Island{chain})), len(p.round(lone)); cuts != maxRoundParts || packs != maxRoundParts {
+		t.Errorf("a round has %d cuts, and another %d packs", cuts, packs)
 	}
 }

@@ -1,6 +1,8 @@
 package door
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -28,21 +30,31 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 	cmd := &wire.Command{}
 	switch req := call.GetRequest().(type) {
 	case *tampv1.Call_Poll:
-		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: req.Poll}}
+		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: known(req.Poll)}}
 	case *tampv1.Call_Renew:
-		cmd.Op = &wire.Command_Renew{Renew: req.Renew}
+		cmd.Op = &wire.Command_Renew{Renew: known(req.Renew)}
+		known(req.Renew.GetToken())
 	case *tampv1.Call_Release:
-		cmd.Op = &wire.Command_Release{Release: req.Release}
+		cmd.Op = &wire.Command_Release{Release: known(req.Release)}
+		known(req.Release.GetToken())
 	case *tampv1.Call_BeginIngest:
-		cmd.Op = &wire.Command_BeginIngest{BeginIngest: req.BeginIngest}
+		cmd.Op = &wire.Command_BeginIngest{BeginIngest: known(req.BeginIngest)}
 	case *tampv1.Call_TakeBlock:
-		cmd.Op = &wire.Command_TakeBlock{TakeBlock: req.TakeBlock}
+		cmd.Op = &wire.Command_TakeBlock{TakeBlock: known(req.TakeBlock)}
 	case *tampv1.Call_Pin:
-		cmd.Op = &wire.Command_Pin{Pin: req.Pin}
+		cmd.Op = &wire.Command_Pin{Pin: known(req.Pin)}
 	case *tampv1.Call_Decline:
-		cmd.Op = &wire.Command_Decline{Decline: req.Decline}
+		cmd.Op = &wire.Command_Decline{Decline: known(req.Decline)}
 	}
 	return Route(call.GetId(), cmd, shards)
+}
+
+// known takes from a call on a lease the fields that this release would ignore, so that they fill neither memory nor the log.
+func known[M proto.Message](m M) M {
+	if message := m.ProtoReflect(); len(message.GetUnknown()) > 0 {
+		message.SetUnknown(nil)
+	}
+	return m
 }
 
 // commitOf packs a commit, and keeps no part of the request.

@@ -95,7 +95,9 @@ func (r *Replica) Apply() bool {
 		a.restoring, a.state = false, nil
 	}
 	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
-		r.applyNext()
+		if heavy := r.applyNext(); heavy {
+			break
+		}
 	}
 	if r.leads() && a.leading == 0 && a.index >= r.election.first.Index {
 		r.takeLead()
@@ -116,12 +118,12 @@ func (r *Replica) Apply() bool {
 	return donating || a.index < r.log.commit
 }
 
-func (r *Replica) applyNext() {
+func (r *Replica) applyNext() (heavy bool) {
 	r.applier.index++
 	entry := r.log.entry(r.applier.index)
 	data := entry.GetData()
 	if len(data) == 0 {
-		return
+		return false
 	}
 	switch data[0] {
 	case kindMachine:
@@ -130,7 +132,7 @@ func (r *Replica) applyNext() {
 	default:
 		panic(fmt.Sprintf("replica: entry %d is of unknown kind %d; run the release that wrote it", entry.GetIndex(), data[0]))
 	}
-	r.machine.Apply(entry.GetTerm(), data[1:])
+	return r.machine.Apply(entry.GetTerm(), data[1:])
 }
 
 // takeLead lets the machine lead, once the log has an override entry for this term's timeline.

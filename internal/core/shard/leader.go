@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/batcher"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,7 +17,7 @@ var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
 
 // Renewals are small and quick to apply, and go ahead of the tables' turns. An entry adds at most half a
 // second to shard time, so at this many every lease that admission allows is renewed within the default lease.
-const entryRenewals = 32 << 10
+const entryRenewals, entryRenewalBytes = 32 << 10, 2 << 20
 
 // A worker of a blocked build asks again this often, so that it stays in sight and notices an unblock.
 const blockedRetryMs = 2000
@@ -44,7 +43,9 @@ type leader struct {
 	owesEntry    bool
 	checkedLives bool
 
-	unproposed *proposal // Cut, but refused by the log so far.
+	decisions  []*wire.Command // Taken from the dispatcher, and not yet in an entry.
+	carried    []request       // Cut, but left over from an entry that was full. They go before all else.
+	unproposed *proposal       // Cut, but refused by the log so far.
 	proposed   []*proposal
 }
 
@@ -55,7 +56,7 @@ type request struct {
 	requestID
 	link    *doorLink
 	command *wire.Command
-	work    int // See rules.Work. It is set only for a command from the queue.
+	work    int // See Catalog.Work. It is 0 for a command that is never heavy.
 }
 
 type proposal struct {
@@ -126,7 +127,7 @@ func (l *leader) take(r request) {
 		l.answer(r, refusal)
 	} else {
 		l.declined.add(l.now, cmd.GetDecline())
-		r.work = rules.Work(cmd)
+		r.work = l.catalog.Work(cmd)
 		l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
 	}
 }
@@ -175,7 +176,7 @@ func (l *leader) backlog() int {
 // waiting measures what the next entries must carry.
 func (l *leader) waiting() batcher.Size {
 	size := l.queue.Size()
-	size.Items += len(l.claims) + len(l.renewals)
+	size.Items += len(l.claims) + len(l.renewals) + len(l.carried)
 	return size
 }
 
@@ -192,14 +193,9 @@ func (l *leader) propose() {
 
 // cut makes the next entry, or returns nil if there is nothing to log.
 func (l *leader) cut() *proposal {
-	renewals := min(len(l.renewals), entryRenewals)
-	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
-	requests = l.appendLives(requests)
-	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
-	l.renewals = slices.Delete(l.renewals, 0, renewals)
-	requests = l.appendGrants(requests)
-	for _, decision := range l.dispatcher.TakeDecisions() {
-		requests = append(requests, request{command: decision})
+	requests, fresh := l.carried, len(l.carried) == 0
+	if fresh {
+		requests = l.gather()
 	}
 	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
 		return nil
@@ -207,7 +203,10 @@ func (l *leader) cut() *proposal {
 	l.owesEntry = false
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
 	l.dispatcher.StampAge(entry)
-	requests = l.appendExpiries(requests, entry.GetTimeMs())
+	if fresh {
+		requests = l.appendExpiries(requests, entry.GetTimeMs())
+	}
+	requests, l.carried = l.fit(requests)
 	entry.Commands = make([]*wire.Command, len(requests))
 	work := 0
 	for i, r := range requests {
@@ -215,6 +214,49 @@ func (l *leader) cut() *proposal {
 		work += max(r.work, 1)
 	}
 	return &proposal{entry, wire.EncodeEntry(entry), requests, work}
+}
+
+// gather takes a bounded amount from each place where commands wait.
+func (l *leader) gather() []request {
+	renewals := 0
+	for bytes := 0; renewals < min(len(l.renewals), entryRenewals) && bytes < entryRenewalBytes; renewals++ {
+		bytes += l.renewals[renewals].command.Size()
+	}
+	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests = l.appendLives(requests)
+	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
+	l.renewals = slices.Delete(l.renewals, 0, renewals)
+	return l.appendDecisions(l.appendGrants(requests))
+}
+
+// fit is the bound on every entry, whatever its commands and wherever they came from. It divides them, in order, into
+// those that fit and the rest, and refuses one that no entry could hold.
+func (l *leader) fit(requests []request) (fitting, rest []request) {
+	room := wire.MaxEntryBytes
+	fitting = requests[:0]
+	for i, r := range requests {
+		switch size := r.command.EntryBytes(); {
+		case size > wire.MaxEntryBytes:
+			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the request takes %d bytes of the log, and the limit is %d", size, wire.MaxEntryBytes))
+			l.dispatcher.Settle(r.command)
+		case size > room:
+			return slices.Clip(fitting), requests[i:]
+		default:
+			fitting, room = append(fitting, r), room-size
+		}
+	}
+	return fitting, nil
+}
+
+func (l *leader) appendDecisions(requests []request) []request {
+	if len(l.decisions) == 0 {
+		l.decisions = l.dispatcher.TakeDecisions()
+	}
+	for taken := (batcher.Size{}); len(l.decisions) > 0 && !taken.Reaches(entryLimit); l.decisions = l.decisions[1:] {
+		r := request{command: l.decisions[0], work: l.catalog.Work(l.decisions[0])}
+		requests, taken = append(requests, r), batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + r.command.Size()}
+	}
+	return requests
 }
 
 // appendLives starts the term's first entry, so that no token is issued before a cold start is noticed.
@@ -235,8 +277,8 @@ func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
 	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
 	served := 0
-	// The grant that starts a large merge lists its parts, so grants are limited in bytes too. Other claims wait for the next entry.
-	for bytes := 0; served < n && bytes < entryLimit.Bytes; served++ {
+	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
+	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {
 		r := l.claims[served]
 		claim := r.command.GetClaim()
 		if l.declined.has(claimID(claim)) {
@@ -255,8 +297,11 @@ func (l *leader) appendGrants(requests []request) []request {
 			l.startDelays.Add(l.dispatcher.Waited())
 		}
 		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
+		if grant.GetRound() != nil {
+			r.work = l.catalog.Work(r.command)
+			taken = batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + grant.GetRound().SizeVT()}
+		}
 		requests = append(requests, r)
-		bytes += grant.GetRound().SizeVT()
 	}
 	l.claims = slices.Delete(l.claims, 0, served)
 	return requests

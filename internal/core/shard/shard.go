@@ -131,7 +131,7 @@ func (s *Shard) Exchange(now time.Duration) {
 // NeedsAdvance reports whether anyone waits for Advance. If not, a driver may call only the replica's Flush after
 // messages, finished writes and Forward, and leave Advance until the next tick.
 func (s *Shard) NeedsAdvance() bool {
-	return s.replica.NeedsApply() || s.leader != nil && (s.leader.hasNews() || s.leader.cutAllowed || s.leader.unproposed != nil)
+	return s.replica.NeedsApply() || s.leader != nil && (s.leader.hasNews() || s.leader.cutAllowed || s.leader.unproposed != nil || len(s.leader.decisions) > 0 && s.replica.Uncommitted() == 0)
 }
 
 // Advance does what the events since the last call made possible. It reports whether it should be
@@ -180,20 +180,24 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	return status
 }
 
+// heavyWork takes about a millisecond. An entry with this much that its size does not show ends a step of the loop.
+const heavyWork = 256
+
 // machine is the shard as its replica sees it.
 type machine struct{ *Shard }
 
-func (m machine) Apply(_ uint64, data []byte) {
+func (m machine) Apply(_ uint64, data []byte) (heavy bool) {
 	m.appliedEntries++
 	if m.leader != nil {
 		m.leader.applyNext()
-		return
+		return m.catalog.HiddenWork() >= heavyWork
 	}
 	commands, err := m.Replay(data)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
 	}
 	m.appliedCommands += uint64(commands)
+	return m.catalog.HiddenWork() >= heavyWork
 }
 
 func (m machine) Freeze() io.WriterTo { return m.freeze() }

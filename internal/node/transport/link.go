@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A message that would pass this is dropped.
+	// A message that would pass this is dropped, unless little else waits.
 	maxQueuedBytes = 64 << 20
 	// Heartbeats may add this much to a full queue.
 	overtakingBytes = 1 << 20
@@ -78,7 +78,7 @@ func (l *link) enqueue(size int, overtake bool, add func(*wire.Parcel)) {
 	switch {
 	case overtake && place >= 0 && l.queuedBytes+size <= maxQueuedBytes+overtakingBytes:
 		place = 0
-	case l.queuedBytes+size > maxQueuedBytes:
+	case l.queuedBytes+size > maxQueuedBytes && l.queuedBytes > maxParcelBytes:
 		return
 	case place < 0 || l.queue[place].bytes+size > maxParcelBytes:
 		l.queue, place = append(l.queue, queuedParcel{Parcel: &wire.Parcel{}}), place+1
@@ -210,7 +210,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
 	for {
 		for parcel := l.take(); parcel != nil; parcel = l.take() {
-			if stream.Send(parcel) != nil {
+			if sendParcel(stream.Send, parcel) != nil {
 				return
 			}
 		}

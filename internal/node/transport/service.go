@@ -118,7 +118,10 @@ func (in *inbound) close(err error) {
 }
 
 func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound) error {
-	var confirmed time.Time
+	var (
+		confirmed time.Time
+		pieces    assembly
+	)
 	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves()}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
@@ -129,11 +132,14 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 			receipt = &wire.Receipt{}
 		}
 		parcel, err := stream.Recv()
+		if err == nil {
+			parcel, err = pieces.add(parcel)
+		}
 		if err != nil {
 			return err
 		}
 		in.mu.Lock()
-		if !in.ended {
+		if !in.ended && parcel != nil {
 			s.receiver.Deliver(from, parcel)
 		}
 		in.mu.Unlock()

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// MaxMessageBytes bounds a gRPC message between members. Their servers must accept this much.
-	MaxMessageBytes = 16 << 20
 	// Fixed windows also turn off gRPC's bandwidth probes, which add a ping to each exchange.
 	windowBytes = 16 << 20
 	bufferBytes = 256 << 10
@@ -134,7 +132,7 @@ func Dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithWriteBufferSize(bufferBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxMessageBytes)),
 	}
 	return grpc.NewClient(target(address), append(options, extra...)...)
 }
@@ -148,7 +146,7 @@ func dialDirect(ctx context.Context, address string) (net.Conn, error) {
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec.Server{}),
-		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxRecvMsgSize(wire.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 	}

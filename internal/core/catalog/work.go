@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// Some small commands cost as much as thousands of others, because of the state that they meet. A leader asks what
+// each will cost, so that an entry holds few of them and other tables have their turns in between.
+// Work is counted in ordinary commands, of about 5 µs. None of this is replicated state.
+
+const (
+	// So many files can be unpacked and packed again for one unit of work, so many jobs visited, and so many runs read.
+	filesPerWork, jobsPerWork, runsPerWork = 25, 10, 100
+	// Finding the next partition costs as much as reading this many runs.
+	runsPerSeek = 25
+	// A guard is tried this far to see whether it is small.
+	probedRuns = 8 * runsPerWork
+)
+
+// Work estimates what it would take to apply a command now.
+func (c *Catalog) Work(cmd *wire.Command) int {
+	work := rules.Work(cmd)
+	switch op := cmd.GetOp().(type) {
+	case *wire.Command_Result:
+		work += c.workOfResult(cmd)
+	case *wire.Command_Grant:
+		g := op.Grant
+		work += c.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())
+	case *wire.Command_MergeStep:
+		step := op.MergeStep
+		cell, positions := Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions()
+		if m := c.Merge(JobID(step.GetMerge())); m != nil {
+			cell, positions = m.Span().Cell, m.saved.GetPositions()
+		}
+		work += c.workOfRound(step.GetTable(), cell, positions, step.GetRound())
+	case *wire.Command_Narrow:
+		if j := c.waiting[JobID(op.Narrow.GetJob())]; j != nil && j.merge != nil {
+			work += j.Table.filesIn(j.merge.Span()) / filesPerWork
+		}
+	case *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CancelJob, *wire.Command_SubmitJob:
+		if t := c.byName[cmd.TableName()]; t != nil {
+			work += len(t.jobList) / jobsPerWork
+		}
+	}
+	return work
+}
+
+// HiddenWork returns what the last entry cost beyond its size.
+func (c *Catalog) HiddenWork() int { return c.hiddenWork }
+
+func (c *Catalog) workOfResult(cmd *wire.Command) int {
+	token, _ := cmd.Token()
+	id := token.Table
+	if l := c.leases.find(token.Counter); l != nil && l.job != nil {
+		if l.job.merge == nil {
+			return 0
+		}
+		return l.table.filesIn(c.spanChangedBy(l.job)) / filesPerWork
+	} else if l != nil {
+		id = l.table.table
+	}
+	var result wire.Result
+	result.Unpack(cmd.GetResult())
+	if result.Rare == nil {
+		return 0
+	}
+	t := c.tables.Get(id)
+	if t == nil {
+		return 0
+	}
+	work := len(t.jobList) / jobsPerWork
+	if r := result.Rare.GetReplace(); r != nil {
+		scan := t.scanCells(r.GetCells(), probedRuns, probedRuns/runsPerSeek)
+		if !scan.whole {
+			scan.runs, scan.seeks = int(min(t.size.runs, maxReplacedRuns)), 0
+			if r.GetCells().Partition == nil {
+				scan.seeks = min(2*scan.runs, maxReplacementSeeks)
+			}
+		}
+		work += scan.work()
+	}
+	return work
+}
+
+func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round *wire.MergeRound) int {
+	t := c.tables.Get(TableID(table))
+	if t == nil || len(positions) == 0 || round == nil {
+		return 0
+	}
+	return len(round.GetParts()) + t.filesIn(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})/filesPerWork
+}
+
+func (t *Table) filesIn(s Span) (files int) {
+	for _, run := range t.Around(s, 0, nil) {
+		files += int(run.Facts().Files)
+	}
+	return files
+}

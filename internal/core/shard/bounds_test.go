@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// paddedRenewal is what a door of the previous release passes on.
+func paddedRenewal(token *tampv1.Token, bytes int) *wire.Command {
+	req := &tampv1.RenewRequest{Token: token}
+	req.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 9000, protowire.BytesType), make([]byte, bytes)))
+	return &wire.Command{Op: &wire.Command_Renew{Renew: req}}
+}
+
+func (l *lone) finishWrite() {
+	if l.writing {
+		l.writing = false
+		l.Replica().Written(l.now)
+	}
+}
+
+func TestNoEntryPassesTheLimitWhateverWaits(t *testing.T) {
+	l, tokens := newLone(t, 2)
+	var renewals []uint64
+	for range 4 {
+		renewals = append(renewals, l.send(paddedRenewal(tokens[0], 2_000_000)), l.send(paddedRenewal(tokens[0], wire.MaxEntryBytes-1000)))
+	}
+	tooLarge, commit := l.send(paddedRenewal(tokens[0], wire.MaxEntryBytes)), l.send(commitOf(tokens[1]))
+	for range 30 {
+		l.Advance(l.now)
+		for _, p := range l.leader.proposed {
+			if len(p.data) > wire.MaxEntryBytes {
+				t.Fatalf("an entry has %d bytes", len(p.data))
+			}
+		}
+		l.finishWrite()
+	}
+	for _, id := range renewals {
+		if got := l.outcomes[id]; got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_RENEWED {
+			t.Errorf("a renewal got %v", got)
+		}
+	}
+	if got := l.outcomes[tooLarge]; got.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST {
+		t.Errorf("a command that fits no entry got %v", got)
+	}
+	wantCommitted(t, l.outcomes[commit])
+}
+
+func commitRuns(lease *wire.Outcome, req *tampv1.CommitRequest) *wire.Command {
+	req.Token = lease.GetLease().GetToken()
+	prefix, n := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()), 0
+	for _, run := range req.GetRuns() {
+		for _, f := range run.GetFiles() {
+			f.Path, n = fmt.Sprint(prefix, n), n+1
+		}
+	}
+	return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
+}
+
+// workBefore returns the hidden work of the entries that were applied until a command had its outcome.
+func (l *lone) workBefore(t *testing.T, id uint64) (work int) {
+	for range 1000 {
+		applied := l.appliedEntries
+		if l.Advance(l.now); l.appliedEntries > applied {
+			work += l.catalog.HiddenWork()
+		}
+		if l.outcomes[id] != nil {
+			return work
+		}
+		l.finishWrite()
+	}
+	t.Fatalf("command %d has no outcome", id)
+	return 0
+}
+
+// wantATurn sends other tables' commands, a few at a time, while heavy ones wait.
+func (l *lone) wantATurn(t *testing.T) {
+	t.Helper()
+	for range 3 {
+		var last uint64
+		for range 32 {
+			last = l.send(beginIngest("t0"))
+		}
+		if work := l.workBefore(t, last); work == 0 || work > 4*entryLimit.Items {
+			t.Fatalf("another table waited for as much work as %d commands", work)
+		}
+	}
+}
+
+func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
+	const runs, files, workers = 4, 5000, 200
+	l, _ := newLone(t, 0)
+	for n := range runs {
+		run := &tampv1.Run{}
+		for i := range files {
+			key := fmt.Appendf(nil, "%06d", i)
+			run.Files = append(run.Files, &tampv1.File{Bytes: 128 << 20, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64(n / (runs - 1)))})
+		}
+		wantCommitted(t, l.do(t, commitRuns(l.do(t, beginIngest("t")), &tampv1.CommitRequest{Runs: []*tampv1.Run{run}})))
+	}
+	l.do(t, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t0", Format: "f"}}}})
+	l.do(t, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Merge: &tampv1.Cells{}}}})
+	var jobs []*wire.Outcome
+	for range workers {
+		claim := l.claim()
+		claim.GetClaim().Poll.HonoursCuts = true
+		jobs = append(jobs, l.do(t, claim))
+	}
+	for _, job := range jobs {
+		out := &tampv1.File{Bytes: 1}
+		for _, run := range catalog.Unpack(job.GetPackedInputs(), "", 0) {
+			out.Rows, out.MinKey, out.MaxKey = out.Rows+uint64(len(run.Files)), run.Files[0].MinKey, run.Files[len(run.Files)-1].MaxKey
+		}
+		l.send(commitRuns(job, &tampv1.CommitRequest{Runs: []*tampv1.Run{{Files: []*tampv1.File{out}}}}))
+	}
+	l.wantATurn(t)
+}
+
+func TestOtherTablesHaveTurnsAmongReplacementsOfManyPartitions(t *testing.T) {
+	const partitions, writers = 9000, 200
+	l, _ := newLone(t, 0)
+	l.fillTables(t, 1)
+	fill := &tampv1.CommitRequest{}
+	for i := range partitions {
+		fill.Runs = append(fill.Runs, &tampv1.Run{Partition: fmt.Sprint(i), Files: []*tampv1.File{{Bytes: 1, Rows: 1}}})
+	}
+	wantCommitted(t, l.do(t, commitRuns(l.do(t, beginIngest("t")), fill)))
+	for i, lease := range l.all(t, writers, func(int) *wire.Command { return beginIngest("t") }) {
+		window := int64(1 + i)
+		l.send(commitRuns(lease, &tampv1.CommitRequest{Replace: &tampv1.Replacement{
+			TableId: lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
+		}}))
+	}
+	l.wantATurn(t)
+}
