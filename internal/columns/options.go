@@ -48,6 +48,9 @@ func Parse(text string) (*Options, error) {
 	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
 		return nil, errors.New("there is more text after the JSON object")
 	}
+	if key := repeatedKey(text); key != "" {
+		return nil, fmt.Errorf("%q is given twice; an admin must set the options again, with each key once", key)
+	}
 	if len(o.SortBy) == 0 {
 		return nil, errors.New("sort_by is empty")
 	}
@@ -55,6 +58,23 @@ func Parse(text string) (*Options, error) {
 		return nil, errors.New("version is only for a newest-wins table, and cannot be a sort column")
 	}
 	return o, nil
+}
+
+// repeatedKey returns a key that a JSON object has twice, in any case, or "". Parsers differ on what that means.
+func repeatedKey(object string) string {
+	var keys []string
+	tokens := json.NewDecoder(strings.NewReader(object))
+	_, _ = tokens.Token()
+	for tokens.More() {
+		token, _ := tokens.Token()
+		key, _ := token.(string)
+		if slices.ContainsFunc(keys, func(other string) bool { return strings.EqualFold(key, other) }) {
+			return key
+		}
+		keys = append(keys, key)
+		_ = tokens.Decode(new(json.RawMessage))
+	}
+	return ""
 }
 
 // String returns the options as JSON.

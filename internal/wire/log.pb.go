@@ -92,6 +92,8 @@ type Command struct {
 	Owner uint64 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The level that it needs, if that is above 1. A leader refuses it until its shard is there.
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
+	// With alter_table: the new format options only add to those of this table at this revision, so its files still fit them.
+	Extends *TableRevision `protobuf:"bytes,161,opt,name=extends,proto3" json:"extends,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Result
@@ -173,6 +175,13 @@ func (x *Command) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Command) GetExtends() *TableRevision {
+	if x != nil {
+		return x.Extends
+	}
+	return nil
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -1628,6 +1637,58 @@ func (x *RecordLives) GetLives() []uint64 {
 	return nil
 }
 
+type TableRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableRevision) Reset() {
+	*x = TableRevision{}
+	mi := &file_internal_wire_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableRevision) ProtoMessage() {}
+
+func (x *TableRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableRevision.ProtoReflect.Descriptor instead.
+func (*TableRevision) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TableRevision) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -1636,10 +1697,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xc6\x0e\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xfb\x0e\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x18\n" +
+	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
+	"\aextends\x18\xa1\x01 \x01(\v2\x18.tamp.wire.TableRevisionR\aextends\x12\x18\n" +
 	"\x06result\x18\x0e \x01(\tH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
@@ -1753,7 +1815,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"checkpoint\x18\x02 \x01(\x04R\n" +
 	"checkpoint\"#\n" +
 	"\vRecordLives\x12\x14\n" +
-	"\x05lives\x18\x01 \x03(\x06R\x05livesB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x05lives\x18\x01 \x03(\x06R\x05lives\"A\n" +
+	"\rTableRevision\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevisionB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -1767,7 +1832,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -1785,74 +1850,76 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*ClusterRecord)(nil),              // 13: tamp.wire.ClusterRecord
 	(*Divergence)(nil),                 // 14: tamp.wire.Divergence
 	(*RecordLives)(nil),                // 15: tamp.wire.RecordLives
-	(*v1.RenewRequest)(nil),            // 16: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 17: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 18: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 19: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 20: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 21: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 22: tamp.wire.BackupStep
-	(*StampStep)(nil),                  // 23: tamp.wire.StampStep
-	(*v1.CreateCredentialRequest)(nil), // 24: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 25: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 26: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 27: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 28: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 29: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 30: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
-	(*v1.Placement)(nil),               // 32: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 33: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 34: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 35: tamp.v1.SubmitJobRequest
-	(*v1.Replacement)(nil),             // 36: tamp.v1.Replacement
-	(*v1.PollRequest)(nil),             // 37: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 38: tamp.v1.Settings
+	(*TableRevision)(nil),              // 16: tamp.wire.TableRevision
+	(*v1.RenewRequest)(nil),            // 17: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 18: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 19: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 20: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 21: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 22: tamp.v1.TakeBlockRequest
+	(*BackupStep)(nil),                 // 23: tamp.wire.BackupStep
+	(*StampStep)(nil),                  // 24: tamp.wire.StampStep
+	(*v1.CreateCredentialRequest)(nil), // 25: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 26: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 27: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 28: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 29: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 30: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 31: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 32: tamp.v1.ConfigureRequest
+	(*v1.Placement)(nil),               // 33: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 34: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 35: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 36: tamp.v1.SubmitJobRequest
+	(*v1.Replacement)(nil),             // 37: tamp.v1.Replacement
+	(*v1.PollRequest)(nil),             // 38: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 39: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	16, // 1: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	17, // 2: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	18, // 3: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	19, // 4: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	20, // 5: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	21, // 6: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	3,  // 7: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	4,  // 8: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	8,  // 9: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	9,  // 10: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	15, // 11: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	5,  // 12: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	10, // 13: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	11, // 14: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	22, // 15: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	14, // 16: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	23, // 17: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	24, // 18: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	25, // 19: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	26, // 20: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	27, // 21: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	28, // 22: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	29, // 23: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	30, // 24: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	31, // 25: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	13, // 26: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	32, // 27: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	33, // 28: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	12, // 29: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	34, // 30: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	35, // 31: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	36, // 32: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
-	37, // 33: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 34: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 35: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 36: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	38, // 37: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	16, // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
+	17, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	18, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	19, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	20, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	21, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	22, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	8,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	9,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	15, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	5,  // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	10, // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	11, // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	23, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	14, // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	24, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	25, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	26, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	27, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	28, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	29, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	30, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	31, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	32, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	13, // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	33, // 28: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	34, // 29: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	12, // 30: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	35, // 31: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	36, // 32: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	37, // 33: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
+	38, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	39, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1902,7 +1969,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

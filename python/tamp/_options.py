@@ -12,6 +12,16 @@ from ._marks import field_ids_of, marks_of
 from ._nodes import Message
 
 
+def _each_key_once(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    """Parsers differ on what a repeated key means."""
+    found: dict[str, object] = {}
+    for key, value in pairs:
+        if key in found:
+            raise ValueError(f"{key!r} is given twice; an admin must set the options again, with each key once")
+        found[key] = value
+    return found
+
+
 @dataclass(frozen=True)
 class Options:
     sort_by: list[str]
@@ -26,7 +36,8 @@ class Options:
         if spec["format"] != "parquet":
             raise Error(f"table {spec['name']!r} has the format {spec['format']!r}, and this package is for Parquet")
         try:
-            options = cls(**{key: value for key, value in json.loads(spec["format_options"]).items() if value})
+            given = json.loads(spec["format_options"], object_pairs_hook=_each_key_once)
+            options = cls(**{key: value for key, value in given.items() if value})
         except (ValueError, AttributeError, TypeError) as error:
             message = f"table {spec['name']!r} has unusable format options ({error!r}). See format/parquet/README.md"
             raise Error(message) from error

@@ -18,7 +18,7 @@ const (
 )
 
 // alterTable carries out all of a request or none.
-func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
+func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision) *wire.Outcome {
 	t := c.byName[req.GetTable()]
 	if t == nil {
 		return noTable(req.GetTable())
@@ -50,6 +50,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)
+	extended := TableID(extends.GetTable()) == t.table && extends.GetRevision() == t.revision
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
 		if answer := c.removeFile(t, req.GetRemove()); answer != nil {
@@ -67,7 +68,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest) *wire.Outcome {
 	if exported != t.exported || !proto.Equal(spec, t.spec) {
 		c.epoch++
 	}
-	c.noteOptions(t, spec.GetFormatOptions())
+	c.noteOptions(t, spec.GetFormatOptions(), extended)
 	t.setSpec(spec)
 	if !routine {
 		t.rememberAlter(fingerprint)

@@ -154,7 +154,7 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_CreateTable:
 		return c.createUnlessDropped(op.CreateTable)
 	case *wire.Command_AlterTable:
-		return c.alterTable(op.AlterTable)
+		return c.alterTable(op.AlterTable, cmd.GetExtends())
 	case *wire.Command_DropTable:
 		return c.dropTable(op.DropTable)
 	case *wire.Command_CancelJob:

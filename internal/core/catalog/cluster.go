@@ -45,6 +45,9 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		}
 		c.epoch++
 	}
+	if !c.AtLevel2() && next.Level >= wire.Level2 {
+		c.cancelReordering()
+	}
 	c.cluster = next
 	return &wire.Outcome{Cluster: c.Cluster()}
 }

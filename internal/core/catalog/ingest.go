@@ -31,6 +31,7 @@ func (c *Catalog) closeIngests(t *Table) {
 	if c.leases.holders.byTable[t.table] == 0 {
 		return
 	}
+	c.hiddenWork += c.OpenLeases() / leasesPerWork
 	for _, l := range c.leasesWhere(func(l *lease) bool { return l.table == t && l.kind == wire.LeaseKind_LEASE_KIND_INGEST }) {
 		c.closeLease(l, lateVerdict)
 	}
@@ -66,7 +67,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if t.exported {
+	if t.exported || t.importing && c.AtLevel2() {
 		return c.endLate(l, t.noWrites())
 	}
 	c.advanceProducer(t, req)

@@ -190,6 +190,9 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
+	if reason := t.noWrites(); reason != "" && c.AtLevel2() {
+		return c.endLate(l, reason)
+	}
 	c.closeAttempt(j)
 	if replacesWhole {
 		j.inputs = whole.Record

@@ -22,9 +22,13 @@ import (
 // command of one entry, in protobuf's text form, where #N is token N, #N@R is one from a block, used for
 // the first table at revision R, and file(N, name, rows, min, max)
 // is a file under its prefix; old(name) is one to import. After each entry the catalog is replaced by its own snapshot.
+// A script with "level1" in its path starts at that level. Those in the folder of that name have the answers of its release.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := New(0, 1, nil)
+		if strings.Contains(path, "level1") {
+			c = NewAtLevel(wire.BaseLevel, 0, 1, nil)
+		}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
 			switch d.Cmd {

@@ -16,6 +16,8 @@ const (
 	maxWaitingJobs     = 100_000
 	reservedTableJobs  = 16
 	submitRetryAfterMs = 500
+	// The runs that a job leaves out between its inputs are read, so they may have only this much metadata.
+	maxPassedBytes = 64 << 10
 )
 
 func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
@@ -59,12 +61,51 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return wire.Throttle(submitRetryAfterMs, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
 			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
 	}
-	j := c.reserve(t, c.lastJob+1, rules.CellOf(req.GetInputs()[0]), positions)
+	cell := rules.CellOf(req.GetInputs()[0])
+	if c.AtLevel2() && !t.NewestWins() && t.mayReorder(cell, positions) {
+		return wire.Refuse(conflict, "a run between the inputs may share keys with a later input, whose rows would then come before its own: give adjacent runs")
+	}
+	j := c.reserve(t, c.lastJob+1, cell, positions)
 	if j == nil {
 		return wire.Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
 	}
 	c.wait(j)
 	return &wire.Outcome{Job: uint64(j.ID)}
+}
+
+// mayReorder reports whether a job of the runs at some positions could change the order of equal keys. Its output takes
+// the first position, so the rows of each later input pass the runs that were left out before it.
+func (t *Table) mayReorder(cell Cell, positions []Position) bool {
+	var passed []contents
+	passedBytes := 0
+	for run := range t.runs.InCell(Place{Cell: cell, Position: positions[0]}) {
+		switch {
+		case run.Position < positions[0]:
+			if passedBytes += run.PackedBytes(); passedBytes > maxPassedBytes {
+				return true
+			}
+			passed = append(passed, sumRuns(run.Record))
+			continue
+		case len(passed) > 0:
+			in := sumRuns(run.Record)
+			if slices.ContainsFunc(passed, func(p contents) bool { return p.minKey <= in.maxKey && in.minKey <= p.maxKey }) {
+				return true
+			}
+		}
+		if positions = positions[1:]; len(positions) == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// cancelReordering ends the jobs that level 1 took and level 2 would refuse.
+func (c *Catalog) cancelReordering() {
+	for _, j := range c.allJobs() {
+		if j.merge == nil && !j.Table.NewestWins() && j.Table.mayReorder(j.spans[0].Cell, j.positions) {
+			c.cancel(j)
+		}
+	}
 }
 
 // holds reports whether one of a run's files has a path.

@@ -10,8 +10,8 @@ import (
 // Work is counted in ordinary commands, of about 5 µs. None of this is replicated state.
 
 const (
-	// So many files can be unpacked and packed again for one unit of work, so many jobs visited, and so many runs read.
-	filesPerWork, jobsPerWork, runsPerWork = 25, 10, 100
+	// So many files can be unpacked and packed again for one unit of work, so many jobs or leases visited, and so many runs read.
+	filesPerWork, jobsPerWork, leasesPerWork, runsPerWork = 25, 10, 200, 100
 	// Finding the next partition costs as much as reading this many runs.
 	runsPerSeek = 25
 	// A guard is tried this far to see whether it is small.
@@ -41,6 +41,9 @@ func (c *Catalog) Work(cmd *wire.Command) int {
 	case *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CancelJob, *wire.Command_SubmitJob:
 		if t := c.byName[cmd.TableName()]; t != nil {
 			work += len(t.jobList) / jobsPerWork
+			if cmd.GetDropTable() != nil || cmd.GetAlterTable().GetFormatOptions() != "" {
+				work += c.OpenLeases() / leasesPerWork // It may close the table's ingests.
+			}
 		}
 	}
 	return work

@@ -37,6 +37,7 @@ var leftOut = []protoreflect.FullName{
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 	// Level 2 added these, and has no fixture yet.
+	"tamp.wire.Command.extends",
 }
 
 // A new field or enum value of a stored message of our own fails here, until a fixture has it.

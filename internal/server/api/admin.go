@@ -31,7 +31,8 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
-	if err := s.mayAlter(ctx, req); err != nil {
+	cmd, err := s.alteration(ctx, req)
+	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(checkAll(req.Drop, true), checkAll(req.Merge, false), checkAll(req.Remove.GetIn(), false)); err != nil {
@@ -41,7 +42,7 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, err
 	}
 	s.locateRemoval(ctx, req)
-	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
+	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {
 		err = s.recordExport(ctx, outcome.GetTable())
 	}

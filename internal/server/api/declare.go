@@ -7,30 +7,46 @@ import (
 
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// mayAlter lets an admin make any change, and a writer only declare new columns of a Parquet table,
-// without which it could not append them. The request names the revision that was judged here.
-func (s *Service) mayAlter(ctx context.Context, req *tampv1.AlterTableRequest) error {
+// alteration returns the command for a request, if its caller may make it. An admin may make any change, and a writer
+// only declare new columns of a Parquet table, without which it could not append them.
+func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest) (*wire.Command, error) {
+	cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
 	caller := access.CallerOf(ctx)
 	denial := caller.RefusalUnlessAdmin()
-	if denial == nil {
-		return nil
-	}
 	declaration := &tampv1.AlterTableRequest{Table: req.Table, Id: req.Id, Revision: req.Revision, FormatOptions: req.FormatOptions}
-	if req.Id == 0 || req.FormatOptions == "" || !proto.Equal(req, declaration) {
-		return statusOfRefusal(denial)
+	if denial != nil && (req.Id == 0 || req.FormatOptions == "" || !proto.Equal(req, declaration)) {
+		return nil, statusOfRefusal(denial)
+	}
+	// The limits come before anything is parsed.
+	if _, err := s.route(cmd); err != nil || req.FormatOptions == "" {
+		return cmd, err
 	}
 	resp, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
-	switch table := resp.GetTable(); {
-	case err != nil:
-		return err
-	case table.GetId() != req.Id || table.GetRevision() != req.Revision:
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
-	case table.GetSpec().GetFormat() != "parquet" || !columns.Extends(table.GetSpec().GetFormatOptions(), req.FormatOptions):
-		denial.Reason += "; a writer may only add nullable columns to a Parquet table, or widen their types"
-		return statusOfRefusal(denial)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	table := resp.GetTable()
+	if table.GetSpec().GetFormat() == "parquet" && columns.Extends(table.GetSpec().GetFormatOptions(), req.FormatOptions) {
+		cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}
+	}
+	switch {
+	case denial == nil:
+		return cmd, nil
+	case table.GetId() != req.Id || table.GetRevision() != req.Revision:
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
+	case cmd.Extends == nil:
+		denial.Reason += "; a writer may only add nullable columns to a Parquet table, or widen their types"
+		return nil, statusOfRefusal(denial)
+	}
+	// What is stored is what was judged, and not the writer's spelling of it, which another parser might read otherwise.
+	judged, err := columns.Parse(req.FormatOptions)
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	req.FormatOptions = judged.String()
+	return cmd, nil
 }
