@@ -143,7 +143,7 @@ func (c *Client) Status(ctx context.Context) (state *tampv1.NodeStatus, err erro
 	if err != nil {
 		return nil, err
 	}
-	c.firstStore.CompareAndSwap(nil, state.GetSettings().GetStore())
+	c.store.hear(state.GetSettings().GetStore())
 	return state, nil
 }
 

@@ -42,6 +42,7 @@ type knownTable struct {
 	store  *tampv1.Store
 
 	id, revision, durationMs uint64
+	storeMoved               bool
 
 	answer   *tampv1.Answer
 	name     string
@@ -87,7 +88,7 @@ func (b *blocks) begin(ctx context.Context, name string) (*Ingest, error) {
 		if turn.waited {
 			now = b.client.now()
 		}
-		if !turn.waited || t.news >= t.credit.changedAt.Load() {
+		if t.news >= t.credit.changedAt.Load() {
 			return b.beginWith(ctx, t, turn.counter, now), nil
 		}
 	}
@@ -181,7 +182,7 @@ func (b *blocks) learn(t *knownTable, answer *tampv1.Answer) {
 	if shards := b.credits(); lease != nil && int(lease.GetToken().GetShard()) < len(shards) {
 		t.credit, t.news = shards[lease.GetToken().GetShard()], t.asking.news
 		t.origin, t.spec, t.store = t.credit.originOf(lease), lease.GetTable(), lease.GetStore()
-		t.id, t.revision, t.durationMs = lease.GetTableId(), lease.GetRevision(), lease.GetDurationMs()
+		t.id, t.revision, t.durationMs, t.storeMoved = lease.GetTableId(), lease.GetRevision(), lease.GetDurationMs(), lease.GetStoreMoved()
 	} else {
 		b.tables.CompareAndDelete(t.name, t)
 	}
@@ -208,7 +209,7 @@ func (b *blocks) beginWith(ctx context.Context, t *knownTable, counter uint64, n
 	})
 	m.token.Incarnation, m.token.Shard, m.token.Counter = t.origin.incarnation, t.credit.shard, counter
 	m.token.TableId, m.token.Revision = t.id, t.revision
-	m.granted.Token, m.granted.DurationMs, m.granted.Store = &m.token, t.durationMs, t.store
+	m.granted.Token, m.granted.DurationMs, m.granted.Store, m.granted.StoreMoved = &m.token, t.durationMs, t.store, t.storeMoved
 	m.granted.Table, m.granted.TableId, m.granted.Revision = t.spec, t.id, t.revision
 	m.granted.Prefix = t.folder + string(strconv.AppendUint(make([]byte, 0, 20), counter, 10)) + "-"
 	m.held.Lease, m.held.parent, m.held.outlives = &m.granted, ctx, true

@@ -206,3 +206,18 @@ func TestIngestsThatNeedACallBeginTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockOfAMovedStoreBeginsNoIngestInTheOldOne(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		cluster.Epoch.Store(1)
+		commitWith(t, cluster, beginIngest(t, cluster, c), scripted.Verdict(committed))
+		// The block comes before the news of the move.
+		second, moved := startBegin(t.Context(), c), block(100, 100)
+		moved.Lease.Store = &tampv1.Store{Endpoint: "http://new"}
+		cluster.Expect("take_block").Answer(moved)
+		cluster.Expect("begin_ingest").Answer(scripted.Grant(7))
+		if token := must(t, second).GetToken(); token.GetCounter() != 7 {
+			t.Fatalf("the ingest has %v", token)
+		}
+	})
+}

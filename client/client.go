@@ -88,8 +88,7 @@ type Client struct {
 	// preferred is the node that last served a plain call, if any has.
 	preferred  atomic.Pointer[node]
 	membership membership
-	// firstStore is the store that Status first gave the program, which has presumably opened it.
-	firstStore atomic.Pointer[tampv1.Store]
+	store      storeGuard
 	session    *session
 	renewer    *renewer
 	router     *router

@@ -58,6 +58,12 @@ type origin struct {
 	store       *tampv1.Store
 }
 
+// covers reports whether a block is of this origin. One that was granted just after a move of the store can arrive before
+// the news, and would commit what its holder uploads to the old one. A node of an earlier release does not say.
+func (o *origin) covers(block *tampv1.Lease) bool {
+	return block.GetToken().GetIncarnation() == o.incarnation && (block.GetStore() == nil || block.GetStore().SameObjects(o.store))
+}
+
 // A turn is a token's counter or, if that is 0, leave to ask the cluster for a lease. Its taker then calls called.
 type turn struct {
 	counter  uint64
@@ -183,7 +189,7 @@ func (c *credit) answered(answer *tampv1.Answer, from *origin, askedAt time.Dura
 		first, tokens := granted.GetToken().GetCounter()+1, uint64(granted.GetBlockTokens())
 		c.size = max(min(c.size, tokens), minBlockTokens) // A node that rations tokens cuts blocks down.
 		until := askedAt + usableLeases*time.Duration(granted.GetDurationMs())*time.Millisecond
-		if from == c.origin && granted.GetToken().GetIncarnation() == from.incarnation && c.client.now() < until {
+		if from == c.origin && from.covers(granted) && c.client.now() < until {
 			c.blocks, c.left, c.window = append(c.blocks, block{first, first + tokens, until}), c.left+tokens, 0
 		} else {
 			c.window++ // If blocks keep coming too late to use, single leases must serve.

@@ -126,7 +126,7 @@ func (p *FlushPart) check(ctx context.Context, c *Client) error {
 	case ctx.Err() != nil:
 		return unknownError(ctx.Err(), nil)
 	}
-	return p.Ingest.checkStore()
+	return p.Ingest.checkUploads(ctx, p.Runs)
 }
 
 func flushError(parts []FlushPart) error {

@@ -48,7 +48,7 @@ func (in *Ingest) Replace(ctx context.Context, path string, files ...*tampv1.Fil
 }
 
 func (in *Ingest) commit(ctx context.Context, request *tampv1.CommitRequest) (version uint64, err error) {
-	if err := in.checkStore(); err != nil {
+	if err := in.checkUploads(ctx, request.GetRuns()); err != nil {
 		return 0, err
 	}
 	b := in.client.newBlockingCall()

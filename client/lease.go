@@ -62,23 +62,6 @@ func (l *Lease) Progress() { l.progress.Add(1) }
 // Path returns the object key for a new file. The name may have letters, digits, '.', '_' and '-'.
 func (l *Lease) Path(name string) string { return l.GetPrefix() + name }
 
-// Location returns the store that holds the lease's files. It differs from the one in an earlier
-// [Client.Status] after the store has moved, or the cluster has been restored from a copy of its bucket.
-func (l *Lease) Location() *tampv1.Store {
-	l.located.Store(true)
-	return l.GetStore()
-}
-
-// checkStore catches a program that opened the store once, and so has uploaded to where the store no longer is.
-func (l *Lease) checkStore() error {
-	opened, now := l.client.firstStore.Load(), l.GetStore()
-	if opened == nil || now == nil || opened.SameObjects(now) || l.located.Load() {
-		return nil
-	}
-	return conflict("the store has moved from %s to %s; upload to the store that the ingest's Location gives, or restart this program",
-		opened.GetEndpoint()+"/"+opened.GetBucket(), now.GetEndpoint()+"/"+now.GetBucket())
-}
-
 func (l *Lease) interval() time.Duration {
 	return time.Duration(l.GetDurationMs()) * time.Millisecond / 3
 }
@@ -96,6 +79,7 @@ func (c *Client) acquire(ctx context.Context, request *tampv1.Call, l *Lease) er
 // hold starts renewing a lease.
 func (c *Client) hold(l *Lease, now time.Duration) {
 	l.client, l.due = c, now+l.interval()
+	c.store.hear(l.GetStore())
 	c.renewer.add(l)
 }
 

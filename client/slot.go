@@ -49,6 +49,12 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 	if lease == nil {
 		return s.next(ctx)
 	}
+	if err := lease.checkUploads(lease.Context(), result.GetRuns()); err != nil {
+		lease.drop(nil)
+		s.release(lease.Lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, Reason: err.Error()}, s.gotAnswer)
+		s.settled(lease, 0, err)
+		return s.next(ctx)
+	}
 	result.Token = lease.GetToken()
 	commit := &call{patient: true}
 	commit.encodeCommit(result)

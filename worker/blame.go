@@ -48,18 +48,18 @@ func (e *readError) Unwrap() error { return e.error }
 
 // blameStore decides whether the store is down, or refuses just one input, as it does an archived object.
 // It is the input's fault if that read fails again between two reads of an object that this worker has
-// just written. The object is under the lease's prefix, so it is swept like any other orphan.
+// just written.
 func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 	failed, ok := errors.AsType[*readError](outage)
 	if !ok {
 		return t.scopeOutage(ctx, outage)
 	}
-	probe := t.Path(probeName)
+	probe, err := t.putProbe(ctx)
 	readsProbe := func() bool {
 		b, err := t.readByte(ctx, probe, 0)
 		return err == nil && b == probeByte
 	}
-	if t.store.Put(ctx, probe, bytes.NewReader([]byte{probeByte}), 1) != nil || !readsProbe() {
+	if err != nil || !readsProbe() {
 		return t.scopeOutage(ctx, outage)
 	}
 	_, refusal := t.readByte(ctx, failed.path, failed.offset)
@@ -67,6 +67,12 @@ func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 		return outage
 	}
 	return &BadInputError{failed.path, fmt.Errorf("the store serves other objects, but not this one: %w", refusal)}
+}
+
+// putProbe writes an object under the lease's prefix, where it is swept like any other orphan.
+func (t *Task) putProbe(ctx context.Context) (path string, err error) {
+	path = t.Path(probeName)
+	return path, t.store.Put(ctx, path, bytes.NewReader([]byte{probeByte}), 1)
 }
 
 // A refusedTableError says that the store does not serve a job, although it answers for objects outside the job's table.

@@ -2,9 +2,9 @@ package worker
 
 import (
 	"context"
-	"fmt"
 	"io"
 
+	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,19 +25,31 @@ func storeFor(lease *tampv1.Lease, store Store, holder any) Store {
 	return moved
 }
 
-// store returns the store for an attempt. One that cannot follow a move is used only while leases name the
-// location that the first did, since outputs in the old store would commit and never be found.
-func (w *worker) store(lease *tampv1.Lease) Store {
-	if _, movable := w.Store.(MovableStore); movable || w.Store == nil || lease.GetStore() == nil {
-		return w.Store
+// checkStore refuses an attempt if the worker's own store is no longer the cluster's. It comes before the merge, which
+// would find newer inputs missing there, and blame them.
+func (t *Task) checkStore(lease *client.Lease) error {
+	ctx := lease.Context()
+	return storeFault(lease.CheckStore(ctx, func() (string, error) {
+		if t.store == nil {
+			return "", nil
+		}
+		return t.putProbe(ctx)
+	}))
+}
+
+// checkOutputs is checkStore for a merger that uploads by itself.
+func checkOutputs(lease *client.Lease, files []*tampv1.File) error {
+	if len(files) == 0 {
+		return nil
 	}
-	if w.firstLocation.Load() == nil {
-		w.firstLocation.CompareAndSwap(nil, lease.GetStore())
+	return storeFault(lease.CheckStore(lease.Context(), func() (string, error) { return files[0].GetPath(), nil }))
+}
+
+func storeFault(err error) error {
+	if err == nil {
+		return nil
 	}
-	if first := w.firstLocation.Load(); !first.SameObjects(lease.GetStore()) {
-		return unusableStore{fmt.Errorf("it has moved from %s to %s; restart this worker", first.GetEndpoint(), lease.GetStore().GetEndpoint())}
-	}
-	return w.Store
+	return &StoreDownError{err}
 }
 
 // unusableStore fails every request.

@@ -58,9 +58,8 @@ type Config struct {
 
 type worker struct {
 	Config
-	firstLocation atomic.Pointer[tampv1.Store]
-	gate          gate
-	memory        *memory
+	gate   gate
+	memory *memory
 }
 
 // Run takes and runs jobs until ctx ends. Then it declines its polls, hands back the jobs that are still running
@@ -153,7 +152,10 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if merger == nil {
 		return Result{}, fmt.Errorf("this worker has no merger for the format %q", lease.GetTable().GetFormat())
 	}
-	task := NewTask(lease.Lease, w.store(lease.Lease), lease)
+	task := NewTask(lease.Lease, w.Store, lease)
+	if err := task.checkStore(lease); err != nil {
+		return Result{}, err
+	}
 	task.memory = w.memory
 	defer func() {
 		if value := recover(); value != nil {
@@ -169,6 +171,9 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	}
 	if err == nil {
 		err = checkResultSize(result.Files)
+	}
+	if err == nil {
+		err = checkOutputs(lease, result.Files)
 	}
 	return result, err
 }

@@ -31,7 +31,7 @@ var mayCall = map[string]string{
 	"Renew": "reader writer worker", "renew": "reader writer worker",
 	"Release": "reader writer worker", "release": "reader writer worker",
 	"Batch":  "reader writer worker",
-	"Commit": "writer worker", "commit": "writer worker",
+	"Commit": "writer worker", "commit": "writer worker", "FindObject": "writer worker",
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
@@ -170,7 +170,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest Pin ListFiles GetTable CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll " +
+	ownTables = "BeginIngest FindObject Pin ListFiles GetTable CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 )

@@ -52,6 +52,7 @@ class Client:
             timeout,
         )
         self._stores = Stores(filesystem)
+        self._store_in_doubt = filesystem is not None
 
     def close(self) -> None:
         self._nodes.close()
@@ -227,6 +228,8 @@ class Client:
     def _upload(self, lease: Grant, name: str, part: Part) -> Message:
         path = lease.granted["prefix"] + name
         self._stores.of(lease.granted).put(path, part.data)
+        if self._store_in_doubt and lease.granted.get("store_moved"):
+            self._confirm_store(lease, path)
         lease.progress += 1
         return {
             "path": path,
@@ -237,6 +240,16 @@ class Client:
             "checksum": checksum(part.data),
             "tombstones": 0,
         }
+
+    def _confirm_store(self, lease: Grant, uploaded: str) -> None:
+        """A filesystem that was given may lead to where the store once was. One upload that the cluster finds settles it."""
+        query = table_path(lease.granted["table"]["name"]) + "/object?" + urlencode({"path": uploaded})
+        if not self._nodes.call("GET", query)["found"]:
+            raise Error(
+                f"nothing was added: the store has moved to {lease.granted['store']['endpoint']}, which lacks the "
+                "upload. Make a new Client, with a filesystem for that store"
+            )
+        self._store_in_doubt = False
 
     def snapshot(
         self,

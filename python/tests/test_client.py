@@ -1,5 +1,6 @@
 import contextlib
 import http.server
+import json
 import os
 import re
 import socket
@@ -327,6 +328,33 @@ def test_a_client_follows_a_moved_store_unless_its_filesystem_cannot() -> None:
     stores.of(old)
     with pytest.raises(tamp.Error, match="has moved"):
         stores.of(new)
+
+
+def test_a_filesystem_that_leads_to_another_store_commits_nothing(
+    tmp_path: Path, events: str, command: Command
+) -> None:
+    # From here on the cluster says that its store may have moved.
+    assert "failed" not in command("config", "set", "--accept-store")
+    store = json.loads(command("config", "--json"))["store"]
+
+    class Elsewhere(pa.fs.FSSpecHandler):  # type: ignore[misc]
+        def open_output_stream(self, path: str, metadata: object) -> pa.NativeFile:
+            return pa.OSFile(str(tmp_path / "upload"), "w")
+
+        def get_file_info(self, paths: list[str]) -> list[pa.fs.FileInfo]:
+            return [pa.fs.LocalFileSystem().get_file_info(str(tmp_path / "upload"))]
+
+        def get_type_name(self) -> str:
+            return "elsewhere"
+
+    with (
+        tamp.Client(filesystem=pa.fs.PyFileSystem(Elsewhere(None))) as stale,
+        pytest.raises(tamp.Error, match="has moved"),
+    ):
+        stale.append(events, ROWS)
+    with tamp.Client(filesystem=_store.Store(store).filesystem) as current:
+        current.append(events, ROWS)
+        assert count(current, events) == 2
 
 
 def test_a_client_learns_the_member_that_replaces_its_own(

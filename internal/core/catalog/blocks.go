@@ -123,7 +123,7 @@ func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Ou
 	c.blocks.add(b)
 	return &wire.Outcome{Lease: &tampv1.Lease{
 		Token:      &tampv1.Token{Incarnation: c.Incarnation(), Shard: c.shard, Counter: b.counter},
-		DurationMs: uint64(durationMs), BlockTokens: b.tokens,
+		DurationMs: uint64(durationMs), BlockTokens: b.tokens, Store: c.Settings().GetStore(),
 	}}
 }
 

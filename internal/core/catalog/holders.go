@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -45,6 +46,17 @@ func (c *Catalog) storeMoved() {
 		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 	}
 }
+
+// storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
+// may have been restored from a copy of it. Below level 2 not every member can look for a holder's upload.
+func (c *Catalog) storeMayHaveMoved() bool {
+	return (c.Settings().GetStoreAccepted() != 0 || len(c.incarnations) > 1) && c.AtLevel2()
+}
+
+// fenced reports whether no table may gain a file, for the reason in fencedReason.
+func (c *Catalog) fenced() bool { return cluster.Fenced(c.Settings()) }
+
+const fencedReason = "the store is being moved, and the new one would lack these files"
 
 // Files returns the number of the table's live files.
 func (t *tableState) Files() uint64 { return t.size.files }

@@ -138,7 +138,7 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	})
 	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
 	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
-	m.lease.Store = c.Settings().GetStore()
+	m.lease.Store, m.lease.StoreMoved = c.Settings().GetStore(), c.storeMayHaveMoved()
 	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, uint64(l.table.table)
 	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
 		m.lease.Revision = l.table.revision

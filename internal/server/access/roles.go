@@ -51,6 +51,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Poll_FullMethodName:             mayPoll,
 	tampv1.Tamp_Renew_FullMethodName:            mayHold,
 	tampv1.Tamp_Commit_FullMethodName:           mayCommit,
+	tampv1.Tamp_FindObject_FullMethodName:       mayCommit,
 	tampv1.Tamp_Release_FullMethodName:          mayHold,
 	tampv1.Tamp_ListFiles_FullMethodName:        readers,
 	tampv1.Tamp_GetTable_FullMethodName:         readers,

@@ -14,7 +14,7 @@ import (
 
 // Configure implements tampv1.TampServer. Shard 0 decides the change, and it succeeds once every shard has a copy.
 // A refused change is nowhere. After any other error it may have been decided, and then still reaches every shard.
-func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
+func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (_ *tampv1.Settings, err error) {
 	if value := wire.TrialField(req.GetSettings()); wire.Level > wire.ReleaseLevel && value != 0 {
 		return s.configureTrial(ctx, value)
 	}
@@ -28,7 +28,16 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := checkStore(store); err != nil {
 		return nil, err
 	}
-	if err := s.vetStore(ctx, req); err != nil {
+	err = s.vetStore(ctx, req)
+	if fence := req.GetSettings().GetStoreFence(); fence != 0 {
+		change.Level = wire.Level2
+		defer func() {
+			if err != nil {
+				_ = s.LowerFence(ctx, fence) // Shard 0's leader does it too, later.
+			}
+		}()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -94,7 +93,7 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) error {
 	endpoint := req.GetSettings().GetStore().GetEndpoint()
 	if req.Settings != nil {
-		req.Settings.StoreAccepted = 0
+		req.Settings.StoreAccepted, req.Settings.StoreFence = 0, 0
 	}
 	if endpoint == "" && !req.AcceptStore {
 		return nil
@@ -111,14 +110,8 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 	}
 	moves := endpoint != "" && endpoint != seen.GetStore().GetEndpoint() && seen.GetStore().GetEndpoint() != ""
 	if moves && !req.AcceptStore {
-		moved := proto.CloneOf(seen)
-		proto.Merge(moved.Store, req.Settings.Store)
-		lacks, err := s.findLack(ctx, moved)
-		if err != nil {
+		if err := s.vetMove(ctx, seen, req.Settings); err != nil {
 			return err
-		}
-		if lacks != "" {
-			return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, lacks)
 		}
 	}
 	if moves || req.AcceptStore {
@@ -129,7 +122,7 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 
 // findLack says why a store will not do, or returns "". The cluster takes what its store lacks for lost: it would
 // quarantine the tables' runs, and let go of the backups' files, which moving back would not undo.
-func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings) (string, error) {
+func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings, checked map[uint64]tableVersion) (string, error) {
 	endpoint := moved.Store.Endpoint
 	store, err := s3store.Open(moved.Store)
 	if err != nil {
@@ -141,7 +134,7 @@ func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings) (string,
 		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
 	}
 	for shard := range s.node.Genesis().GetShards() {
-		sizes, err := s.liveFiles(ctx, shard)
+		sizes, err := s.liveFiles(ctx, shard, checked)
 		if err != nil {
 			return "", err
 		}
@@ -166,8 +159,18 @@ func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings) (string,
 	return "", nil
 }
 
-// liveFiles returns the size of every live file in a shard, by path.
-func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint64, error) {
+type tableVersion struct {
+	incarnation uint32
+	version     uint64
+}
+
+func versionOf(table *tampv1.Table) tableVersion {
+	return tableVersion{table.GetIncarnation(), table.GetVersion()}
+}
+
+// liveFiles returns the size of every live file in a shard, by path. It passes over the tables that are still as checked has
+// them, by their ids, and adds the others there.
+func (s *Service) liveFiles(ctx context.Context, shard uint32, checked map[uint64]tableVersion) (map[string]uint64, error) {
 	sizes := map[string]uint64{}
 	listing := read[tampv1.Listing]{method: tampv1.Tamp_ListFiles_FullMethodName, send: func(part *tampv1.Listing) error {
 		for _, run := range part.GetRuns() {
@@ -187,6 +190,11 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint6
 				}
 			})
 			for _, image := range images {
+				table := image.Info()
+				if checked[table.GetId()] == versionOf(table) {
+					continue
+				}
+				checked[table.GetId()] = versionOf(table)
 				for f := range image.LiveFiles {
 					sizes[f.GetPath()] = f.GetBytes()
 				}
@@ -195,11 +203,15 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32) (map[string]uint6
 		},
 		send: func(part *tampv1.ListTablesResponse) error {
 			for _, table := range part.GetTables() {
+				if checked[table.GetId()] == versionOf(table) {
+					continue
+				}
 				name := table.GetSpec().GetName()
 				listing.request = &tampv1.ListFilesRequest{Table: name, Unfinished: true}
 				if err := listing.ofTable(ctx, s, name); err != nil && status.Code(err) != codes.NotFound {
 					return err
 				}
+				checked[table.GetId()] = versionOf(table)
 			}
 			return nil
 		},

@@ -28,6 +28,7 @@ http:
     - {selector: tamp.v1.Tamp.ListCredentials, get: /v1/credentials}
     - {selector: tamp.v1.Tamp.CreateBackup, post: /v1/backups, body: "*"}
     - {selector: tamp.v1.Tamp.FindUnknown, post: /v1/unknown, body: "*"}
+    - {selector: tamp.v1.Tamp.FindObject, get: "/v1/tables/{table}/object"}
     - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}
     - {selector: tamp.v1.Tamp.FinishUpgrade, post: /v1/upgrade/finish}

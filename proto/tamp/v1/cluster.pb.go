@@ -275,6 +275,8 @@ type Settings struct {
 	BackupsKept uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
 	// The revision at which the store was last moved, or accepted as it is. Configure sets it, and ignores any that is given.
 	StoreAccepted uint64 `protobuf:"varint,100,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
+	// While it is odd, a move of the store is being checked, and results with files are late. Configure ignores any that is given.
+	StoreFence uint64 `protobuf:"varint,101,opt,name=store_fence,json=storeFence,proto3" json:"store_fence,omitempty"`
 	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -391,6 +393,13 @@ func (x *Settings) GetBackupsKept() uint32 {
 func (x *Settings) GetStoreAccepted() uint64 {
 	if x != nil {
 		return x.StoreAccepted
+	}
+	return 0
+}
+
+func (x *Settings) GetStoreFence() uint64 {
+	if x != nil {
+		return x.StoreFence
 	}
 	return 0
 }
@@ -2272,7 +2281,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xf6\x03\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\x97\x04\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2286,7 +2295,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
-	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\x12-\n" +
+	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\x12\x1f\n" +
+	"\vstore_fence\x18e \x01(\x04R\n" +
+	"storeFence\x12-\n" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
 	"\x10_balancer_paused\"#\n" +
 	"\tBuildList\x12\x16\n" +

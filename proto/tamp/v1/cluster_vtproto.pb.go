@@ -134,6 +134,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.StoreFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreFence))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.StoreAccepted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreAccepted))
 		i--
@@ -2042,6 +2049,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.StoreAccepted != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreAccepted))
 	}
+	if m.StoreFence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreFence))
+	}
 	if m.BalancerPaused != nil {
 		n += 3
 	}
@@ -3279,6 +3289,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoreAccepted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreFence", wireType)
+			}
+			m.StoreFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

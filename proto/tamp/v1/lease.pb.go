@@ -333,8 +333,10 @@ type Lease struct {
 	Revision uint64 `protobuf:"varint,60,opt,name=revision,proto3" json:"revision,omitempty"`
 	// For a block: how many tokens follow its own.
 	BlockTokens uint32 `protobuf:"varint,61,opt,name=block_tokens,json=blockTokens,proto3" json:"block_tokens,omitempty"`
-	// Where the lease's files are read and written. If the store moves, open attempts and ingests are late.
-	Store         *Store `protobuf:"bytes,90,opt,name=store,proto3" json:"store,omitempty"`
+	// Where the lease's files are read and written. If the store moves, open attempts, ingests and blocks are late.
+	Store *Store `protobuf:"bytes,90,opt,name=store,proto3" json:"store,omitempty"`
+	// The store may not be where it was at first. A holder that does not go by store checks its first upload with FindObject.
+	StoreMoved    bool `protobuf:"varint,91,opt,name=store_moved,json=storeMoved,proto3" json:"store_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Lease) GetStore() *Store {
 		return x.Store
 	}
 	return nil
+}
+
+func (x *Lease) GetStoreMoved() bool {
+	if x != nil {
+		return x.StoreMoved
+	}
+	return false
 }
 
 // Reserved files of one cell, to be replaced by key-disjoint files.
@@ -1411,7 +1420,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xb0\x02\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xd1\x02\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1422,7 +1431,9 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1a\n" +
 	"\brevision\x18< \x01(\x04R\brevision\x12!\n" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
-	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xb6\x01\n" +
+	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +
+	"\vstore_moved\x18[ \x01(\bR\n" +
+	"storeMoved\"\xb6\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +

@@ -1826,6 +1826,102 @@ func (x *Backup) GetId() string {
 	return ""
 }
 
+type FindObjectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindObjectRequest) Reset() {
+	*x = FindObjectRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindObjectRequest) ProtoMessage() {}
+
+func (x *FindObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindObjectRequest.ProtoReflect.Descriptor instead.
+func (*FindObjectRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FindObjectRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *FindObjectRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+type FindObjectResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindObjectResponse) Reset() {
+	*x = FindObjectResponse{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindObjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindObjectResponse) ProtoMessage() {}
+
+func (x *FindObjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindObjectResponse.ProtoReflect.Descriptor instead.
+func (*FindObjectResponse) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FindObjectResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
 type FindUnknownRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The table, dropped or not, in whose folders they are.
@@ -1838,7 +1934,7 @@ type FindUnknownRequest struct {
 
 func (x *FindUnknownRequest) Reset() {
 	*x = FindUnknownRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1946,7 @@ func (x *FindUnknownRequest) String() string {
 func (*FindUnknownRequest) ProtoMessage() {}
 
 func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1959,7 @@ func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindUnknownRequest) GetTableId() uint64 {
@@ -1889,7 +1985,7 @@ type FindUnknownResponse struct {
 
 func (x *FindUnknownResponse) Reset() {
 	*x = FindUnknownResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1997,7 @@ func (x *FindUnknownResponse) String() string {
 func (*FindUnknownResponse) ProtoMessage() {}
 
 func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2010,7 @@ func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindUnknownResponse) GetPaths() []string {
@@ -1935,7 +2031,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2043,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2056,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -1985,7 +2081,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2093,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2106,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
 }
 
 type FinishUpgradeResponse struct {
@@ -2023,7 +2119,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2131,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2144,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -2070,7 +2166,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2178,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2191,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -2122,7 +2218,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2230,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2243,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OverrideRequest) GetSkipStoreCheck() bool {
@@ -2172,7 +2268,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2280,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2293,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2240,7 +2336,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2348,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2361,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -2429,7 +2525,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x13CreateBackupRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\"\x18\n" +
 	"\x06Backup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"E\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
+	"\x11FindObjectRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\"*\n" +
+	"\x12FindObjectResponse\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"E\n" +
 	"\x12FindUnknownRequest\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\"+\n" +
@@ -2459,7 +2560,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xbf\x10\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\x86\x11\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2479,7 +2580,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
 	"\bListJobs\x12\x18.tamp.v1.ListJobsRequest\x1a\x19.tamp.v1.ListJobsResponse\x126\n" +
 	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x12H\n" +
-	"\vFindUnknown\x12\x1b.tamp.v1.FindUnknownRequest\x1a\x1c.tamp.v1.FindUnknownResponse\x129\n" +
+	"\vFindUnknown\x12\x1b.tamp.v1.FindUnknownRequest\x1a\x1c.tamp.v1.FindUnknownResponse\x12E\n" +
+	"\n" +
+	"FindObject\x12\x1a.tamp.v1.FindObjectRequest\x1a\x1b.tamp.v1.FindObjectResponse\x129\n" +
 	"\x06Import\x12\x16.tamp.v1.ImportRequest\x1a\x17.tamp.v1.ImportResponse\x12A\n" +
 	"\fListUnneeded\x12\x1c.tamp.v1.ListUnneededRequest\x1a\x11.tamp.v1.Unneeded0\x01\x12B\n" +
 	"\x0fReleaseUnneeded\x12\x1f.tamp.v1.ReleaseUnneededRequest\x1a\x0e.tamp.v1.Table\x12B\n" +
@@ -2511,7 +2614,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -2537,101 +2640,103 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
 	(*CreateBackupRequest)(nil),     // 22: tamp.v1.CreateBackupRequest
 	(*Backup)(nil),                  // 23: tamp.v1.Backup
-	(*FindUnknownRequest)(nil),      // 24: tamp.v1.FindUnknownRequest
-	(*FindUnknownResponse)(nil),     // 25: tamp.v1.FindUnknownResponse
-	(*InitRequest)(nil),             // 26: tamp.v1.InitRequest
-	(*FinishUpgradeRequest)(nil),    // 27: tamp.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),   // 28: tamp.v1.FinishUpgradeResponse
-	(*ConfigureRequest)(nil),        // 29: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 30: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 31: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 32: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 33: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 34: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 35: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 36: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 37: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 38: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 39: tamp.v1.DeclineRequest
-	(*TakeBlockRequest)(nil),        // 40: tamp.v1.TakeBlockRequest
-	(*Lease)(nil),                   // 41: tamp.v1.Lease
-	(*Verdict)(nil),                 // 42: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 43: tamp.v1.Refusal
-	(*Table)(nil),                   // 44: tamp.v1.Table
-	(*Run)(nil),                     // 45: tamp.v1.Run
-	(*Sequence)(nil),                // 46: tamp.v1.Sequence
-	(*Store)(nil),                   // 47: tamp.v1.Store
-	(*Sketch)(nil),                  // 48: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 49: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 50: tamp.v1.Policy
-	(*Retention)(nil),               // 51: tamp.v1.Retention
-	(*Cells)(nil),                   // 52: tamp.v1.Cells
-	(*Job)(nil),                     // 53: tamp.v1.Job
-	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
-	(*Settings)(nil),                // 55: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 56: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 57: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 58: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 59: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 60: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 61: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 62: tamp.v1.ListCredentialsRequest
-	(*AddNodesRequest)(nil),         // 63: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 64: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 65: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 66: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 67: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 68: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 69: tamp.v1.Credential
-	(*CredentialList)(nil),          // 70: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 71: tamp.v1.NodeStatus
-	(*Placement)(nil),               // 72: tamp.v1.Placement
-	(*AddressList)(nil),             // 73: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 74: tamp.v1.ClusterStatus
+	(*FindObjectRequest)(nil),       // 24: tamp.v1.FindObjectRequest
+	(*FindObjectResponse)(nil),      // 25: tamp.v1.FindObjectResponse
+	(*FindUnknownRequest)(nil),      // 26: tamp.v1.FindUnknownRequest
+	(*FindUnknownResponse)(nil),     // 27: tamp.v1.FindUnknownResponse
+	(*InitRequest)(nil),             // 28: tamp.v1.InitRequest
+	(*FinishUpgradeRequest)(nil),    // 29: tamp.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),   // 30: tamp.v1.FinishUpgradeResponse
+	(*ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 32: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 33: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 34: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 35: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 36: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 37: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 38: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 39: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 40: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 41: tamp.v1.DeclineRequest
+	(*TakeBlockRequest)(nil),        // 42: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 43: tamp.v1.Lease
+	(*Verdict)(nil),                 // 44: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 45: tamp.v1.Refusal
+	(*Table)(nil),                   // 46: tamp.v1.Table
+	(*Run)(nil),                     // 47: tamp.v1.Run
+	(*Sequence)(nil),                // 48: tamp.v1.Sequence
+	(*Store)(nil),                   // 49: tamp.v1.Store
+	(*Sketch)(nil),                  // 50: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 51: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 52: tamp.v1.Policy
+	(*Retention)(nil),               // 53: tamp.v1.Retention
+	(*Cells)(nil),                   // 54: tamp.v1.Cells
+	(*Job)(nil),                     // 55: tamp.v1.Job
+	(*Genesis)(nil),                 // 56: tamp.v1.Genesis
+	(*Settings)(nil),                // 57: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 58: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 59: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 60: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 61: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 62: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 63: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 64: tamp.v1.ListCredentialsRequest
+	(*AddNodesRequest)(nil),         // 65: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 66: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 67: tamp.v1.ListAddressesRequest
+	(*ImportResponse)(nil),          // 68: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 69: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 70: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 71: tamp.v1.Credential
+	(*CredentialList)(nil),          // 72: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 73: tamp.v1.NodeStatus
+	(*Placement)(nil),               // 74: tamp.v1.Placement
+	(*AddressList)(nil),             // 75: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 76: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	33, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	34, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	35, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	36, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	37, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	38, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	39, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	40, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	41, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	42, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	43, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	35, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	36, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	37, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	38, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	39, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	40, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	41, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	42, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	43, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	44, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	45, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
 	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
 	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
-	44, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	45, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	46, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	47, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	46, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	47, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
-	44, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	48, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	49, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	50, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	51, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	52, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	48, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	49, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	46, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	50, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	51, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	52, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	53, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	54, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	52, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	52, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	44, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	53, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	54, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	54, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	46, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	55, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	54, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	55, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	56, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	57, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	33, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	34, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	35, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	36, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	37, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	38, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	35, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	36, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	37, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	38, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	39, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	40, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
 	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
@@ -2641,60 +2746,62 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	56, // 52: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	57, // 53: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	58, // 54: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	59, // 55: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	60, // 56: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	61, // 57: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	62, // 58: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	22, // 59: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	26, // 60: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29, // 61: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27, // 62: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30, // 63: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	63, // 64: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	64, // 65: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	65, // 66: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 67: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 68: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 69: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 70: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 71: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 72: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 73: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 74: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 75: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 76: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 77: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 78: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 79: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 80: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	44, // 81: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 82: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 83: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 84: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 85: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	66, // 86: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	67, // 87: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 88: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	68, // 89: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	69, // 90: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	69, // 91: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	70, // 92: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 93: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	71, // 94: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 95: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 96: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	71, // 97: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	72, // 98: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	72, // 99: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	73, // 100: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	71, // 101: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	74, // 102: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	69, // [69:103] is the sub-list for method output_type
-	35, // [35:69] is the sub-list for method input_type
+	26, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	24, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	58, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	59, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	60, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	61, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	62, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	63, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	64, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	22, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	28, // 61: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	31, // 62: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	29, // 63: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	32, // 64: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	65, // 65: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	66, // 66: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	67, // 67: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	33, // 68: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	34, // 69: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 70: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	43, // 71: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	43, // 72: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	43, // 73: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	44, // 74: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	44, // 75: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	44, // 76: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 77: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 78: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 79: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	46, // 80: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	46, // 81: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	46, // 82: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 83: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 84: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	46, // 85: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	27, // 86: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	25, // 87: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	68, // 88: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	69, // 89: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	46, // 90: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	70, // 91: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	71, // 92: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	71, // 93: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	72, // 94: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 95: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	73, // 96: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	57, // 97: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	30, // 98: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	73, // 99: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	74, // 100: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	74, // 101: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	75, // 102: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	73, // 103: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	76, // 104: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	70, // [70:105] is the sub-list for method output_type
+	35, // [35:70] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2725,14 +2832,14 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[11].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[12].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[31].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

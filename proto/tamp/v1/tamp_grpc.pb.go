@@ -36,6 +36,7 @@ const (
 	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
 	Tamp_CancelJob_FullMethodName        = "/tamp.v1.Tamp/CancelJob"
 	Tamp_FindUnknown_FullMethodName      = "/tamp.v1.Tamp/FindUnknown"
+	Tamp_FindObject_FullMethodName       = "/tamp.v1.Tamp/FindObject"
 	Tamp_Import_FullMethodName           = "/tamp.v1.Tamp/Import"
 	Tamp_ListUnneeded_FullMethodName     = "/tamp.v1.Tamp/ListUnneeded"
 	Tamp_ReleaseUnneeded_FullMethodName  = "/tamp.v1.Tamp/ReleaseUnneeded"
@@ -87,6 +88,8 @@ type TampClient interface {
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Table, error)
 	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
 	FindUnknown(ctx context.Context, in *FindUnknownRequest, opts ...grpc.CallOption) (*FindUnknownResponse, error)
+	// Looks in the cluster's store for an object under a lease's prefix, to show that its writer uses that very store.
+	FindObject(ctx context.Context, in *FindObjectRequest, opts ...grpc.CallOption) (*FindObjectResponse, error)
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
 	ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error)
 	ReleaseUnneeded(ctx context.Context, in *ReleaseUnneededRequest, opts ...grpc.CallOption) (*Table, error)
@@ -317,6 +320,16 @@ func (c *tampClient) FindUnknown(ctx context.Context, in *FindUnknownRequest, op
 	return out, nil
 }
 
+func (c *tampClient) FindObject(ctx context.Context, in *FindObjectRequest, opts ...grpc.CallOption) (*FindObjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindObjectResponse)
+	err := c.cc.Invoke(ctx, Tamp_FindObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportResponse)
@@ -528,6 +541,8 @@ type TampServer interface {
 	CancelJob(context.Context, *CancelJobRequest) (*Table, error)
 	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
 	FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error)
+	// Looks in the cluster's store for an object under a lease's prefix, to show that its writer uses that very store.
+	FindObject(context.Context, *FindObjectRequest) (*FindObjectResponse, error)
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
 	ListUnneeded(*ListUnneededRequest, grpc.ServerStreamingServer[Unneeded]) error
 	ReleaseUnneeded(context.Context, *ReleaseUnneededRequest) (*Table, error)
@@ -617,6 +632,9 @@ func (UnimplementedTampServer) CancelJob(context.Context, *CancelJobRequest) (*T
 }
 func (UnimplementedTampServer) FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindUnknown not implemented")
+}
+func (UnimplementedTampServer) FindObject(context.Context, *FindObjectRequest) (*FindObjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindObject not implemented")
 }
 func (UnimplementedTampServer) Import(context.Context, *ImportRequest) (*ImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Import not implemented")
@@ -967,6 +985,24 @@ func _Tamp_FindUnknown_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).FindUnknown(ctx, req.(*FindUnknownRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_FindObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindObjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).FindObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_FindObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).FindObject(ctx, req.(*FindObjectRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1332,6 +1368,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindUnknown",
 			Handler:    _Tamp_FindUnknown_Handler,
+		},
+		{
+			MethodName: "FindObject",
+			Handler:    _Tamp_FindObject_Handler,
 		},
 		{
 			MethodName: "Import",

@@ -1,0 +1,177 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// ownStore cannot follow a move, like one that is built on an engine's own library.
+type ownStore struct{ worker.Store }
+
+// A moving is a cluster with the table "t", and the store that it will move to.
+type moving struct {
+	*testing.T
+	node     *servertest.Node
+	to       *tampv1.Store
+	old, new ownStore
+}
+
+// startMoving calls looked, if it is set, before the new store answers a request about the table's files.
+func startMoving(t *testing.T, looked func()) *moving {
+	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
+	from, to := storetest.Start(t).Store, storetest.Start(t).Store
+	open := func(location *tampv1.Store) ownStore {
+		store, err := s3store.Open(location)
+		check(t, err)
+		t.Cleanup(store.Close)
+		return ownStore{store}
+	}
+	m := &moving{T: t, old: open(from), new: open(to)}
+	target, err := url.Parse(to.Endpoint)
+	check(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport, proxy.ErrorLog = &http.Transport{DisableKeepAlives: true}, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if looked != nil && strings.HasSuffix(r.URL.Path, "-rows") {
+			looked()
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	m.to = &tampv1.Store{Endpoint: front.URL}
+	m.node = servertest.Start(t, 1, 2, 1, &tampv1.Settings{Store: from})[0]
+	_, err = m.client().CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{FanIn: 2}})
+	check(t, err)
+	return m
+}
+
+func (m *moving) client() *client.Client {
+	c, err := client.New(client.Config{Addresses: []string{m.node.Address}, Logger: slog.New(slog.DiscardHandler)})
+	check(m.T, err)
+	m.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func (m *moving) move() error {
+	_, err := m.client().Configure(m.Context(), &tampv1.Settings{Store: m.to})
+	return err
+}
+
+// write never asks for the lease's location.
+func (m *moving) write(c *client.Client, stores ...ownStore) error {
+	ingest, err := c.BeginIngest(m.Context(), "t")
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	for _, store := range stores {
+		if err := store.Put(m.Context(), ingest.Path("rows"), strings.NewReader("a"), 1); err != nil {
+			return err
+		}
+	}
+	_, err = ingest.Commit(m.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("rows"), Bytes: 1, Rows: 1}}})
+	return err
+}
+
+func TestAWriterWithItsOwnStoreCommitsOnlyToTheClusters(t *testing.T) {
+	m := startMoving(t, nil)
+	early := m.client()
+	check(t, m.write(early, m.old, m.new))
+	check(t, m.move())
+	err := m.write(early, m.old)
+	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) { // It had yet to hear the news.
+		err = m.write(early, m.old)
+	}
+	for who, err := range map[string]error{"wrote before": err, "starts after": m.write(m.client(), m.old)} {
+		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) || !strings.Contains(err.Error(), "has moved") {
+			t.Errorf("a writer that %s the move, and uploads to the old store, got %v", who, err)
+		}
+	}
+	check(t, m.write(m.client(), m.new))
+}
+
+func TestAWorkerWithItsOwnStoreCommitsOnlyToTheClusters(t *testing.T) {
+	m := startMoving(t, nil)
+	check(t, m.move())
+	writer := m.client()
+	check(t, errors.Join(m.write(writer, m.new), m.write(writer, m.new)))
+	// attempt returns how a new worker's first attempt ends. Its merger reads through the task if it is given a store.
+	attempt := func(given worker.Store, uploads ownStore) error {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		merge := func(ctx context.Context, task *worker.Task) (worker.Result, error) {
+			if given != nil {
+				if _, err := io.ReadAll(task.ReaderAt(ctx, task.Job.Inputs[0].Files[0])); err != nil {
+					return worker.Result{}, err
+				}
+			}
+			out := &tampv1.File{Path: task.Path("out"), Bytes: 2, Rows: 2}
+			return worker.Result{Files: []*tampv1.File{out}}, uploads.Put(ctx, out.Path, strings.NewReader("aa"), 2)
+		}
+		var first sync.Once
+		var ended error
+		check(t, worker.Run(ctx, m.client(), worker.Config{
+			Mergers: map[string]worker.Merger{"f": worker.MergerFunc(merge)}, Store: given, Slots: 1, Logger: slog.New(slog.DiscardHandler),
+			Settled: func(_ *tampv1.Lease, err error) { first.Do(func() { ended = err; stop() }) },
+		}))
+		return ended
+	}
+	for _, given := range []worker.Store{m.old, nil} {
+		if err := attempt(given, m.old); !errors.As(err, new(*worker.StoreDownError)) || !strings.Contains(err.Error(), "has moved") {
+			t.Fatalf("a worker of the old store got %v", err)
+		}
+	}
+	check(t, attempt(m.new, m.new))
+}
+
+func TestNoWriteSlipsBetweenTheCheckOfAMoveAndTheMove(t *testing.T) {
+	// Each time that the cluster looks for a file, the next of these runs.
+	var mu sync.Mutex
+	var during []func()
+	m := startMoving(t, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(during) > 0 {
+			during[0]()
+			during = during[1:]
+		}
+	})
+	writer := m.client()
+	check(t, m.write(writer, m.old, m.new))
+	var copied, fenced, missed error
+	schedule := func(writes ...func()) {
+		mu.Lock()
+		defer mu.Unlock()
+		during = writes
+	}
+
+	schedule(func() { missed = m.write(writer, m.old) })
+	if err := m.move(); missed != nil || err == nil || !strings.Contains(err.Error(), "lacks files") {
+		t.Fatalf("a write to the old store during the check got %v, and the move %v", missed, err)
+	}
+	_, err := writer.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{All: true}})
+	check(t, errors.Join(err, m.write(writer, m.old, m.new))) // The refused move has left no fence.
+
+	schedule(func() { copied = m.write(writer, m.old, m.new) }, func() { fenced = m.write(writer, m.old) })
+	if err := m.move(); err != nil || copied != nil || !client.IsVerdict(fenced, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+		t.Fatalf("writes during the first and the last check got %v and %v, and the move %v", copied, fenced, err)
+	}
+	check(t, m.write(m.client(), m.new))
+}
