@@ -45,6 +45,10 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		h.node.fail(fmt.Errorf("this node cannot start: %w", err))
 		return
 	}
+	if shards, evidence := h.log.Loss(); len(shards) > 0 {
+		h.node.cfg.Logger.Error("the data folder has lost changes: it is an old copy, or the end of its log is damaged. "+
+			"These shards recover from their other replicas, or wait for an override", "shards", shards, "evidence", evidence)
+	}
 	if err := h.forgetOtherSeats(boots); err != nil {
 		h.node.fail(h.node.diskFault("delete a replica that has moved", errors.Join(err, h.log.Close())))
 		return
@@ -66,7 +70,9 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 // open sets a damaged log aside, if there are other replicas to recover from.
 func (h *logHost) open(identity *wire.Identity) (boots []replica.Boot, err error) {
 	n := h.node
-	cfg := logstore.LogConfig{Shards: identity.Genesis.Shards, Marker: n.markers.Marker(identity, n.folder), SegmentBytes: n.cfg.segmentBytes}
+	cfg := logstore.LogConfig{
+		Shards: identity.Genesis.Shards, Marker: n.markers.Marker(identity, n.folder), Lone: identity.Genesis.Replicas == 1, SegmentBytes: n.cfg.segmentBytes,
+	}
 	h.log, boots, err = n.folder.OpenLog(cfg)
 	if !errors.Is(err, logstore.ErrCorrupt) {
 		return boots, err

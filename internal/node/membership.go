@@ -43,7 +43,7 @@ func (n *Node) resume() error {
 	// A single address may be this node's own, and a cluster of one has nobody to recover from.
 	case errors.Is(err, logstore.ErrCorrupt) && len(n.cfg.Join) > 1:
 		n.damaged = err
-		n.cfg.Logger.Error("the data folder is damaged; it will be set aside once a peer answers", "cause", err)
+		n.cfg.Logger.Error("the data folder is damaged; it will be set aside once a peer answers, if its shards have other replicas", "cause", err)
 	case errors.Is(err, logstore.ErrCorrupt):
 		return fmt.Errorf("%w; to recover from the other members, restart with --name and with all their addresses in --join", err)
 	case err != nil:
@@ -91,6 +91,9 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 	case founding && n.damaged != nil:
 		return fmt.Errorf("%w: its data folder is not empty: %w", ErrConflict, n.damaged)
 	}
+	if !founding && n.hasOnlyReplica(identity) {
+		return n.refuseToJoin()
+	}
 	err := n.folder.Adopt(identity, func() error {
 		if founding {
 			return n.markBirth(identity, seed)
@@ -107,6 +110,25 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 	}
 	n.start(identity)
 	return nil
+}
+
+// hasOnlyReplica reports whether a member holds a shard that it could get from no other, or its damaged folder may.
+func (n *Node) hasOnlyReplica(identity *wire.Identity) bool {
+	p := placement.Stored(identity)
+	return identity.Genesis.Replicas == 1 && slices.ContainsFunc(placement.ShardsOf(p, identity.Id), func(shard uint32) bool {
+		return n.damaged != nil || !p.SeatOf(shard, identity.Id).IsMoving()
+	})
+}
+
+// refuseToJoin leaves the folder as it is. An empty one may only be a disk that is not mounted.
+func (n *Node) refuseToJoin() error {
+	if n.damaged == nil {
+		return status.Error(codes.DataLoss, "the data folder is empty, and this member's shards have no other replica to recover from: "+
+			"restart it with its disk, or restore a backup")
+	}
+	err := fmt.Errorf("this node cannot start: %w", withoutOtherReplica(n.damaged))
+	n.fail(err)
+	return err
 }
 
 var errNoSeed = errors.New("it is still empty, because it could not restore")

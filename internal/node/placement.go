@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ import (
 const (
 	// Members tell each other of a new placement at once. They repeat it this often for one that was cut off and removed.
 	gossipEvery = 10 * time.Second
+	// A lone replica has no peers. After a reboot, only gossip can tell it that its folder is an old copy.
+	loneGossipEvery = time.Second
+	// For this long after such a boot, it takes the word of a member that it does not know.
+	doubtAfterBoot = time.Minute
 	// A member tries a silent one this often. One that is leaving asks this often too, since the others hang up once it is removed.
 	gossipRetry    = 500 * time.Millisecond
 	gossipPatience = 2 * time.Second
@@ -91,11 +96,13 @@ func (n *Node) gossip(m *member) {
 func (n *Node) gossipWith(ctx context.Context, m *member, other uint64, p *tampv1.Placement) {
 	for {
 		asking, cancel := context.WithTimeout(ctx, gossipPatience)
-		reply, err := wire.NewMembershipClient(m.transport.Conn(other)).Gossip(asking, &wire.PlacementGossip{ClusterId: m.genesis.ClusterId, Member: m.id, Placement: p})
+		err := n.exchangePlacements(asking, m, other, p)
 		cancel()
 		rest := gossipEvery
-		if errors.Join(err, n.LearnPlacement(reply.GetPlacement())) != nil || p.Member(m.id).IsLeaving() {
+		if err != nil || p.Member(m.id).IsLeaving() {
 			rest = gossipRetry
+		} else if m.genesis.Replicas == 1 {
+			rest = loneGossipEvery
 		}
 		select {
 		case <-ctx.Done():
@@ -103,6 +110,28 @@ func (n *Node) gossipWith(ctx context.Context, m *member, other uint64, p *tampv
 		case <-time.After(rest):
 		}
 	}
+}
+
+// exchangePlacements tells a member of a placement, and learns that member's if it is newer.
+func (n *Node) exchangePlacements(ctx context.Context, m *member, other uint64, p *tampv1.Placement) error {
+	reply, err := wire.NewMembershipClient(m.transport.Conn(other)).Gossip(ctx, &wire.PlacementGossip{ClusterId: m.genesis.ClusterId, Member: m.id, Placement: p})
+	return errors.Join(err, n.LearnPlacement(reply.GetPlacement()))
+}
+
+// hearPlacement takes a caller's word that there is a newer placement. The caller may be of a copy of this cluster.
+func (n *Node) hearPlacement(ctx context.Context, m *member, theirs *wire.PlacementGossip) error {
+	own := m.placement()
+	switch {
+	case !theirs.Placement.Supersedes(own), theirs.Member == m.id:
+		return nil
+	case own.Member(theirs.Member) != nil:
+		// Only the process at that member's address speaks for it.
+		return n.exchangePlacements(ctx, m, theirs.Member, own)
+	case !n.Serving(), m.genesis.Replicas == 1 && n.now() < doubtAfterBoot && slices.ContainsFunc(m.hosted(), func(h *shardHost) bool { return h.unvouched.Load() }):
+		// All the members that it knows may have been replaced while it was down, or since its folder was copied.
+		return n.LearnPlacement(theirs.Placement)
+	}
+	return nil
 }
 
 // Describe asks the node at an address what it is.
@@ -140,17 +169,13 @@ type membershipService struct {
 	node *Node
 }
 
-func (s membershipService) Gossip(_ context.Context, theirs *wire.PlacementGossip) (*wire.PlacementGossip, error) {
+func (s membershipService) Gossip(ctx context.Context, theirs *wire.PlacementGossip) (*wire.PlacementGossip, error) {
 	n := s.node
 	if genesis := n.Genesis(); genesis == nil || genesis.ClusterId != theirs.ClusterId {
 		return nil, status.Error(codes.PermissionDenied, "that node is not in the caller's cluster")
 	}
-	// A stranger may have been added to a copy of this cluster. Only a node that is out of touch with the members that it
-	// knows has to take a stranger's word, since all of those may have been replaced while it was down.
-	if n.Placement().Member(theirs.Member) != nil || !n.Serving() {
-		if err := n.LearnPlacement(theirs.Placement); err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
-		}
+	if err := n.hearPlacement(ctx, n.member.Load(), theirs); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	reply := &wire.PlacementGossip{ClusterId: theirs.ClusterId}
 	if own := n.Placement(); own.Supersedes(theirs.Placement) {
@@ -167,6 +192,9 @@ func (s membershipService) Describe(context.Context, *wire.DescribeRequest) (*wi
 }
 
 func (s membershipService) Invite(_ context.Context, identity *wire.Identity) (*wire.InviteResponse, error) {
+	if damage := s.node.damaged; damage != nil && s.node.Genesis() == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "its data folder is not empty: %v", damage)
+	}
 	if err := s.node.adopt(identity, nil); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -75,6 +75,9 @@ func (n *Node) followSeat(m *member, p *tampv1.Placement, shard uint32) error {
 		return nil
 	}
 	if h != nil {
+		if err := h.checkHandedOver(); err != nil {
+			return err
+		}
 		if err := h.drop(); err != nil {
 			return err
 		}
@@ -89,13 +92,45 @@ func (n *Node) followSeat(m *member, p *tampv1.Placement, shard uint32) error {
 	return nil
 }
 
+// checkHandedOver is for a replica whose seat has moved. A lone one's moves only once it has stopped, so one that has not is from
+// an old copy of the folder. So then are the others that had no marker to vouch for them.
+func (h *shardHost) checkHandedOver() error {
+	if h.member.genesis.Replicas > 1 {
+		return nil
+	}
+	if err := h.awaitStart(); err != nil {
+		return err
+	}
+	seated := false
+	if err := h.call(h.ctx, func(time.Duration) { seated = isSeated(h.shard.Status()) }); err != nil || !seated {
+		return err
+	}
+	h.logger.Error("this replica has not handed over its seat, which has moved, so the data folder is an old copy; its other shards wait for an override")
+	for _, other := range h.member.hosted() {
+		if err := other.awaitStart(); err != nil {
+			return err
+		}
+		if other.unvouched.Swap(false) {
+			other.mailbox.post(func(time.Duration) { other.shard.Replica().Distrust() })
+		}
+	}
+	return nil
+}
+
+func (h *shardHost) awaitStart() error {
+	select {
+	case <-h.loaded:
+		return nil
+	case <-h.node.ctx.Done():
+		return ErrClosed
+	}
+}
+
 // drop stops a replica and deletes what the disk holds of it. If the node stops first, its next boot does the rest.
 func (h *shardHost) drop() error {
 	m, stopped := h.member, h.node.ctx.Done()
-	select {
-	case <-h.loaded:
-	case <-stopped:
-		return ErrClosed
+	if err := h.awaitStart(); err != nil {
+		return err
 	}
 	m.setReplica(h.id, nil)
 	if err := h.call(h.ctx, func(time.Duration) { h.dropped = true }); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node/logstore"
@@ -37,7 +38,9 @@ type shardHost struct {
 	// loaded is closed once shard is set. Events are posted only after that.
 	loaded chan struct{}
 	// founded is true once this replica has taken part in its group.
-	founded           atomic.Bool
+	founded atomic.Bool
+	// unvouched is true if it booted from a disk for which no sync marker vouched.
+	unvouched         atomic.Bool
 	view              atomic.Pointer[view]
 	detail            atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	stalledRetentions atomic.Uint64
@@ -91,6 +94,7 @@ func (h *shardHost) start(boot replica.Boot) {
 		return
 	}
 	h.noteState(boot.State)
+	h.unvouched.Store(boot.State != nil && boot.State.Origin != wire.Origin_ORIGIN_INIT && !recovery.Intact(boot.State, boot.Marker))
 	h.given = h.placement.Load()
 	h.shard = shard.New(n.now(), shard.Config{
 		Genesis:   h.member.genesis,

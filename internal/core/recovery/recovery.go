@@ -54,6 +54,15 @@ func Origin(state *wire.DiskState, marker *wire.SyncMarker) wire.Origin {
 	return state.GetOrigin()
 }
 
+// Distrusted changes a state that is known to be out of date into one that says so by itself, with or without a marker.
+func Distrusted(state *wire.DiskState) *wire.DiskState {
+	if state.Origin != wire.Origin_ORIGIN_EMPTY || state.Marker != nil {
+		state.Origin = wire.Origin_ORIGIN_OLD
+	}
+	state.Marker, state.PreviousMarker, state.Handover = nil, nil, 0
+	return state
+}
+
 const timelineShift = 32
 
 // Timeline names the branch of history that a term is on. Each override raises the term into a later timeline. Raft's guarantees hold

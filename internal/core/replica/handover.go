@@ -50,7 +50,7 @@ func (r *Replica) resumeHandover(state *wire.DiskState, trusted bool) {
 	} else {
 		r.depart(r.generations[r.self], 0)
 	}
-	if trusted {
+	if trusted && state.GetHandover() != 0 {
 		r.handover.request = state.GetHandover()
 	}
 }

@@ -89,6 +89,14 @@ func (r *Replica) beginRecovery() {
 	r.copyIfProven()
 }
 
+// Distrust takes word that the disk on which this replica booted was an old copy.
+func (r *Replica) Distrust() {
+	if r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.origin == wire.Origin_ORIGIN_RECOVERED {
+		r.origin = wire.Origin_ORIGIN_OLD
+		r.beginRecovery()
+	}
+}
+
 func (r *Replica) standing() *wire.Standing {
 	return &wire.Standing{Term: r.log.term, Last: r.log.last().Wire(), Origin: r.origin, Generations: slices.Clone(r.generations)}
 }

@@ -3,6 +3,7 @@
 //	LOCK
 //	member                 the cluster, this member and the folder's level
 //	log/index              the segments in use, in order
+//	log/synced             with one replica, the number of the last record
 //	log/N.segment          checksummed records, in files that are reused
 //	shard-N/FILE.snapshot
 //	*.corrupt/             the last log or shard that was set aside
@@ -11,7 +12,7 @@
 //
 // Whatever a call has reported as done survives a power cut. A boot either finds all of that, or reports
 // ErrCorrupt. The one exception is the loss of the log's very end after a crash: that looks like a write
-// which never finished, and so like an older disk, which the sync marker or the other replicas show.
+// which never finished, and so like an older disk, which the sync marker, log/synced or the other replicas show.
 package logstore
 
 import (

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -42,6 +41,8 @@ type LogConfig struct {
 	Shards uint32
 	// Marker, unless nil, is read at the start and set after each sync. The log closes it.
 	Marker *Marker
+	// Lone says that the shards have no other replica. Each write then takes a second sync, so that a boot can tell a damaged last record from a torn one.
+	Lone bool
 	// SegmentBytes is the size at which a segment is full. Zero suits it to the disk.
 	SegmentBytes uint64
 }
@@ -75,6 +76,11 @@ type Log struct {
 	writer    *wire.LogWriter // This process, and the last record so far.
 	syncs     []*wire.SyncMarker
 	buffer    []byte
+	// distrusted holds the states that the boot found to be out of date, until the first record has them.
+	distrusted []*wire.ShardWrite
+	evidence   string
+	// synced is the open file of that name, once a lone log has been written.
+	synced vfs.File
 	// After a failed write nothing is known of the disk, so every later write fails too.
 	failed error
 }
@@ -102,7 +108,7 @@ func openLog(fs vfs.FS, dir string, cfg LogConfig) (*Log, []replica.Boot, error)
 	if err := l.readSegments(); err != nil {
 		return nil, nil, err
 	}
-	if err := l.readMarker(); err != nil {
+	if err := l.findLoss(); err != nil {
 		return nil, nil, err
 	}
 	boots := make([]replica.Boot, cfg.Shards)
@@ -191,27 +197,6 @@ func (l *Log) apply(record *wire.LogRecord, in *wire.Segment) error {
 	return nil
 }
 
-// readMarker leaves out a marker that the disk has outgrown. The disk has then been in use on another
-// machine since. That marker does not vouch for it, but does not show it to be an old copy either.
-func (l *Log) readMarker() error {
-	if l.cfg.Marker == nil {
-		return nil
-	}
-	writer, syncs, err := l.cfg.Marker.read(l.cfg.Shards)
-	if writer == nil {
-		return err
-	}
-	includesMarked := slices.ContainsFunc(l.index.Writers, func(w *wire.LogWriter) bool {
-		return w.Id == writer.Id && w.LastRecord >= writer.LastRecord
-	})
-	for shard, marker := range syncs {
-		if !includesMarked || recovery.Intact(l.shards[shard].state, marker) {
-			l.syncs[shard] = marker
-		}
-	}
-	return nil
-}
-
 // Write makes the writes as one atomic change, syncs it, and then sets the sync marker.
 func (l *Log) Write(writes ...Write) error {
 	record := &wire.LogRecord{Writes: make([]*wire.ShardWrite, len(writes))}
@@ -222,6 +207,9 @@ func (l *Log) Write(writes ...Write) error {
 	}
 	return l.change(func() error {
 		if err := l.append(record); err != nil {
+			return err
+		}
+		if err := l.noteSynced(); err != nil {
 			return err
 		}
 		for _, w := range writes {
@@ -258,6 +246,9 @@ func (l *Log) append(record *wire.LogRecord) error {
 	}
 	s := l.lastSegment()
 	record.Number = l.writer.LastRecord + 1
+	if l.distrusted != nil {
+		record.Writes, l.distrusted = append(l.distrusted, record.Writes...), nil
+	}
 	data, size, err := encodeRecord(l.buffer, s.Salt, s.Bytes, record)
 	if err != nil {
 		return err
@@ -369,6 +360,9 @@ func (l *Log) Close() error {
 		err = errors.Join(l.sealHead(), l.writeIndex())
 	}
 	l.head, l.failed = nil, cmp.Or(l.failed, os.ErrClosed)
+	if synced := l.synced; synced != nil {
+		l.synced, err = nil, errors.Join(err, synced.Close())
+	}
 	if l.cfg.Marker != nil {
 		err = errors.Join(err, l.cfg.Marker.close())
 	}

@@ -75,6 +75,9 @@ func (m *Marker) readPairs(count int) ([][2]uint64, error) {
 
 // read returns no writer if there is no marker.
 func (m *Marker) read(shards uint32) (*wire.LogWriter, []*wire.SyncMarker, error) {
+	if m == nil {
+		return nil, nil, nil
+	}
 	pairs, err := m.readPairs(1 + int(shards))
 	if pairs == nil {
 		return nil, nil, err

@@ -29,8 +29,12 @@ func (f *Folder) oldLogDir(shard uint32) string { return f.fs.PathJoin(f.shardDi
 // readOldLog changes nothing, so that the release which wrote the log can still open it.
 func (f *Folder) readOldLog(shard uint32) (replica.Boot, error) {
 	dir := f.oldLogDir(shard)
-	if names, err := f.fs.List(dir); len(names) == 0 {
+	names, err := f.fs.List(dir)
+	if len(names) == 0 {
 		return replica.Boot{}, unlessMissing(err)
+	}
+	if err := f.checkNewestWAL(dir, names); err != nil {
+		return replica.Boot{}, err
 	}
 	db, err := pebble.Open(dir, &pebble.Options{
 		FS: f.fs, ReadOnly: true, Logger: quietLogger{},

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// copyFolder returns a function that puts a copy of the folder, as it is now, in its place. The node must be idle or stopped.
+func (c *testCluster) copyFolder(n *testNode) (putBack func()) {
+	old := filepath.Join(c.t.TempDir(), "copy")
+	must(c.t, os.CopyFS(old, os.DirFS(n.cfg.DataDir)))
+	return func() {
+		c.wipe(n)
+		must(c.t, os.Rename(old, n.cfg.DataDir))
+	}
+}
+
+// checkNeedsOverride requires a replica to know that disks have lost changes, and to answer no read.
+func (c *testCluster) checkNeedsOverride(n *testNode, shard uint32) {
+	c.t.Helper()
+	c.eventually("the shard waits for an override", func() bool {
+		for _, s := range n.Status().Shards {
+			if s.Shard == shard && strings.Contains(s.Recovery, "old copies") {
+				return true
+			}
+		}
+		return false
+	})
+	ctx, cancel := context.WithTimeout(c.t.Context(), publishEvery)
+	defer cancel()
+	if err := n.Read(ctx, shard, func(*catalog.Catalog) {}); err == nil {
+		c.t.Errorf("%s answered a read of shard %d", n.member.Name, shard)
+	}
+}
+
+// startUntilFirstWrite starts a node whose shard 1 never loads, and stops it once shard 0 has written.
+func (c *testCluster) startUntilFirstWrite(n *testNode) {
+	stopped := make(chan struct{})
+	n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "shard-1") && strings.HasSuffix(op.Path, ".snapshot") {
+			<-stopped
+			return os.ErrClosed
+		}
+		return nil
+	}))
+	c.start(n)
+	c.eventually("shard 0 has written", func() bool { return n.Status().Shards[0].Syncs > 0 })
+	n.stop()
+	close(stopped)
+	c.crash(n)
+	n.cfg.fs = nil
+}
+
+func TestAnOldFolderIsStillKnownAfterAStartThatWasCutShort(t *testing.T) {
+	for name, replicas := range map[string]uint32{"one replica": 1, "three": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyCluster(t, replicas, 2, replicas).snapshotting().found()
+			c.needMarkers()
+			majority := c.nodes[:replicas/2+1]
+			for _, n := range majority {
+				c.eventually("shard 1 has a snapshot", func() bool {
+					c.write(n, 20)
+					return n.Status().Shards[1].Snapshots > 1
+				})
+			}
+			c.check(c.nodes...)
+			c.crash(c.nodes...)
+			var putBack []func()
+			for _, n := range majority {
+				putBack = append(putBack, c.copyFolder(n))
+			}
+			c.start(majority...)
+			c.write(majority[0], 20)
+			c.crash(majority...)
+			for i, n := range majority {
+				putBack[i]()
+				c.startUntilFirstWrite(n)
+			}
+			c.start(c.nodes...)
+			c.checkNeedsOverride(majority[0], 0)
+			c.checkNeedsOverride(majority[0], 1)
+		})
+	}
+}
+
+// grow adds a second member to a cluster of one, and moves shard 1 to it. No mover runs in these tests.
+func (c *testCluster) grow() *testNode {
+	first := c.nodes[0]
+	second := &testNode{member: &tampv1.Member{Id: 2, Name: "n2", Address: "n2.invalid:1"}, cfg: first.cfg}
+	second.cfg.DataDir, second.cfg.Name, second.cfg.Join = filepath.Join(c.t.TempDir(), "data"), "n2", nil
+	c.nodes = append(c.nodes, second)
+	c.start(second)
+	p := proto.CloneOf(placement.Initial(c.genesis))
+	p.Version, p.Members = 1, append(p.Members, second.member)
+	p.Shards[1].Seats[0] = &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	must(c.t, errors.Join(first.LearnPlacement(p), first.Invite(c.t.Context(), 2)))
+	c.eventually("the seat has moved", func() bool { return second.Leads(1) })
+	p = proto.CloneOf(p)
+	p.Version, p.Shards[1].Seats[0].Former = 2, nil
+	must(c.t, errors.Join(first.LearnPlacement(p), second.LearnPlacement(p)))
+	c.eventually("the old replica is gone", func() bool { return len(first.Status().Moving) == 0 })
+	return second
+}
+
+func TestAnOldFolderDoesNotLeadAShardThatHasMoved(t *testing.T) {
+	for name, reboots := range map[string]bool{"restart": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyCluster(t, 1, 2, 1).found()
+			c.needMarkers()
+			first := c.nodes[0]
+			c.write(first, 10)
+			c.crash(first)
+			putBack := c.copyFolder(first)
+			c.start(first)
+			second := c.grow()
+			c.crash(first)
+			c.start(first)
+			c.write(first, 10)
+			c.crash(second)
+			putBack()
+			if reboots {
+				c.reboot(first)
+			}
+			c.start(first)
+			if reboots {
+				c.eventually("it serves, since nothing can tell it yet", first.Serving)
+			} else {
+				c.checkNeedsOverride(first, 1)
+			}
+			c.start(second)
+			c.eventually("it has dropped the shard", func() bool { return !first.Hosts(1) })
+			c.checkNeedsOverride(first, 0)
+		})
+	}
+}
+
+func TestACopyOfAMemberCannotPassOnAPlacement(t *testing.T) {
+	c := emptyCluster(t, 2, 2, 1).found()
+	c.write(c.nodes[0], 10)
+	theirs := proto.CloneOf(placement.Initial(c.genesis))
+	theirs.Version, theirs.Shards[1].Seats[0] = 1, &tampv1.Seat{Id: 2, Holder: 1, Epoch: 1}
+	_, _ = membershipService{node: c.nodes[1].Node}.Gossip(t.Context(), &wire.PlacementGossip{ClusterId: c.genesis.ClusterId, Member: 1, Placement: theirs})
+	if got := c.nodes[1].Placement(); got.Version != 0 {
+		t.Errorf("it took a placement that the member at that address does not have: %v", got)
+	}
+}
+
+func TestALoneMemberTellsADamagedLastRecordFromATornOne(t *testing.T) {
+	for name, torn := range map[string]bool{"damaged": false, "torn": true} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyCluster(t, 1, 1, 1).found()
+			n := c.nodes[0]
+			c.write(n, 19)
+			log := filepath.Join(n.cfg.DataDir, "log")
+			before, _ := os.ReadFile(filepath.Join(log, "synced"))
+			c.write(n, 1)
+			c.copyFolder(n)() // The copy is as a crash leaves it.
+			c.reboot(n)
+			segments, err := filepath.Glob(filepath.Join(log, "*.segment"))
+			must(t, err)
+			for _, path := range segments {
+				data, err := os.ReadFile(path)
+				must(t, err)
+				if at := bytes.Index(data, []byte("table19")); at >= 0 {
+					clear(data[at:])
+				}
+				must(t, os.WriteFile(path, data, 0o600))
+			}
+			c.acknowledged = c.acknowledged[:19]
+			if torn {
+				must(t, os.WriteFile(filepath.Join(log, "synced"), before, 0o600))
+			}
+			c.start(n)
+			if !torn {
+				c.checkNeedsOverride(n, 0)
+				c.crash(n)
+				c.start(n)
+				c.checkNeedsOverride(n, 0)
+				must(t, n.Override(t.Context()))
+			}
+			c.check(n)
+			c.crash(n)
+			c.reboot(n)
+			c.start(n)
+			c.check(n)
+		})
+	}
+}
+
+func TestALoneReplicaIsNotSetAsideForADamagedMemberFile(t *testing.T) {
+	c := emptyCluster(t, 1, 2, 1).found()
+	c.write(c.nodes[0], 10)
+	second := c.grow()
+	c.crash(second)
+	c.damage(second, "member")
+	second.cfg.Join = []string{"n1.invalid:1", "n2.invalid:1"}
+	c.start(second)
+	if err := c.failure(second); !errors.Is(err, logstore.ErrCorrupt) {
+		t.Errorf("the node stopped with %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(second.cfg.DataDir, "log", "index")); err != nil {
+		t.Errorf("its log is gone: %v", err)
+	}
+}
