@@ -574,9 +574,12 @@ type TableHeader struct {
 	// Oldest first.
 	Marks []*SavedMark `protobuf:"bytes,63,rep,name=marks,proto3" json:"marks,omitempty"`
 	// While there is no mark, no run has a lower window.
-	LowestWindow  int64 `protobuf:"zigzag64,64,opt,name=lowest_window,json=lowestWindow,proto3" json:"lowest_window,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LowestWindow int64 `protobuf:"zigzag64,64,opt,name=lowest_window,json=lowestWindow,proto3" json:"lowest_window,omitempty"`
+	// Oldest first, and the greatest "written" among those that are no longer listed.
+	Emptied          []*EmptiedCell `protobuf:"bytes,161,rep,name=emptied,proto3" json:"emptied,omitempty"`
+	ForgottenWritten uint64         `protobuf:"varint,162,opt,name=forgotten_written,json=forgottenWritten,proto3" json:"forgotten_written,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -784,6 +787,107 @@ func (x *TableHeader) GetLowestWindow() int64 {
 	return 0
 }
 
+func (x *TableHeader) GetEmptied() []*EmptiedCell {
+	if x != nil {
+		return x.Emptied
+	}
+	return nil
+}
+
+func (x *TableHeader) GetForgottenWritten() uint64 {
+	if x != nil {
+		return x.ForgottenWritten
+	}
+	return 0
+}
+
+// A cell that lost its last run, and with it the version of its last write.
+type EmptiedCell struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Window    int64                  `protobuf:"zigzag64,2,opt,name=window,proto3" json:"window,omitempty"`
+	Written   uint64                 `protobuf:"varint,3,opt,name=written,proto3" json:"written,omitempty"`
+	// Whether a merge emptied it, and not a drop or a removal.
+	Merged bool `protobuf:"varint,4,opt,name=merged,proto3" json:"merged,omitempty"`
+	// When that was: the table's version, and the age clock.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	AgeMs         int64  `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptiedCell) Reset() {
+	*x = EmptiedCell{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptiedCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptiedCell) ProtoMessage() {}
+
+func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptiedCell.ProtoReflect.Descriptor instead.
+func (*EmptiedCell) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EmptiedCell) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *EmptiedCell) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *EmptiedCell) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *EmptiedCell) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
+}
+
+func (x *EmptiedCell) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EmptiedCell) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // In these cells, the runs up to a position are merged without waiting.
 type ForcedMerge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -795,7 +899,7 @@ type ForcedMerge struct {
 
 func (x *ForcedMerge) Reset() {
 	*x = ForcedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +911,7 @@ func (x *ForcedMerge) String() string {
 func (*ForcedMerge) ProtoMessage() {}
 
 func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +924,7 @@ func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
 func (*ForcedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForcedMerge) GetCells() *v1.Cells {
@@ -851,7 +955,7 @@ type SavedMark struct {
 
 func (x *SavedMark) Reset() {
 	*x = SavedMark{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +967,7 @@ func (x *SavedMark) String() string {
 func (*SavedMark) ProtoMessage() {}
 
 func (x *SavedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +980,7 @@ func (x *SavedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMark.ProtoReflect.Descriptor instead.
 func (*SavedMark) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedMark) GetCells() *v1.Cells {
@@ -920,7 +1024,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1036,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1049,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Producer) GetName() string {
@@ -986,7 +1090,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1102,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1115,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1049,7 +1153,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1165,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1178,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -1183,7 +1287,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1299,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1312,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -1320,7 +1424,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1436,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1449,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1430,7 +1534,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1546,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1559,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1500,7 +1604,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1616,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1629,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1626,7 +1730,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1742,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1755,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1701,7 +1805,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1817,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1830,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1802,7 +1906,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x82\a\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe3\a\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
@@ -1829,7 +1933,16 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\tforget_ms\x18= \x01(\x03R\bforgetMs\x12)\n" +
 	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\x12*\n" +
 	"\x05marks\x18? \x03(\v2\x14.tamp.wire.SavedMarkR\x05marks\x12#\n" +
-	"\rlowest_window\x18@ \x01(\x12R\flowestWindow\"M\n" +
+	"\rlowest_window\x18@ \x01(\x12R\flowestWindow\x121\n" +
+	"\aemptied\x18\xa1\x01 \x03(\v2\x16.tamp.wire.EmptiedCellR\aemptied\x12,\n" +
+	"\x11forgotten_written\x18\xa2\x01 \x01(\x04R\x10forgottenWritten\"\xa6\x01\n" +
+	"\vEmptiedCell\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x12R\x06window\x12\x18\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\x12\x16\n" +
+	"\x06merged\x18\x04 \x01(\bR\x06merged\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
+	"\x06age_ms\x18\x06 \x01(\x03R\x05ageMs\"M\n" +
 	"\vForcedMerge\x12$\n" +
 	"\x05cells\x18\x01 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\x80\x01\n" +
@@ -1939,7 +2052,7 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
@@ -1947,59 +2060,61 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*TokenRange)(nil),        // 3: tamp.wire.TokenRange
 	(*Totals)(nil),            // 4: tamp.wire.Totals
 	(*TableHeader)(nil),       // 5: tamp.wire.TableHeader
-	(*ForcedMerge)(nil),       // 6: tamp.wire.ForcedMerge
-	(*SavedMark)(nil),         // 7: tamp.wire.SavedMark
-	(*Producer)(nil),          // 8: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 10: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 11: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 12: tamp.wire.Trouble
-	(*Blame)(nil),             // 13: tamp.wire.Blame
-	(*SavedLease)(nil),        // 14: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 15: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 16: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 17: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 18: tamp.v1.CredentialList
-	(*Backups)(nil),           // 19: tamp.wire.Backups
-	(*Stamps)(nil),            // 20: tamp.wire.Stamps
-	(*Divergence)(nil),        // 21: tamp.wire.Divergence
-	(*v1.Placement)(nil),      // 22: tamp.v1.Placement
-	(*v1.TableSpec)(nil),      // 23: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 24: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 25: tamp.v1.Cells
-	(*Part)(nil),              // 26: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 27: tamp.v1.ReleaseCause
+	(*EmptiedCell)(nil),       // 6: tamp.wire.EmptiedCell
+	(*ForcedMerge)(nil),       // 7: tamp.wire.ForcedMerge
+	(*SavedMark)(nil),         // 8: tamp.wire.SavedMark
+	(*Producer)(nil),          // 9: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 10: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 11: tamp.wire.SavedJob
+	(*SavedMerge)(nil),        // 12: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 13: tamp.wire.Trouble
+	(*Blame)(nil),             // 14: tamp.wire.Blame
+	(*SavedLease)(nil),        // 15: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 16: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 17: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 18: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 19: tamp.v1.CredentialList
+	(*Backups)(nil),           // 20: tamp.wire.Backups
+	(*Stamps)(nil),            // 21: tamp.wire.Stamps
+	(*Divergence)(nil),        // 22: tamp.wire.Divergence
+	(*v1.Placement)(nil),      // 23: tamp.v1.Placement
+	(*v1.TableSpec)(nil),      // 24: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 25: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 26: tamp.v1.Cells
+	(*Part)(nil),              // 27: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 28: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	17, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	18, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	18, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	19, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
 	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	19, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	20, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	11, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	21, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	22, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
+	20, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	21, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	12, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	16, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	22, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	23, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
 	3,  // 10: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	23, // 11: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	8,  // 12: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	9,  // 13: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	24, // 14: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	6,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	7,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	25, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	25, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	12, // 19: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	26, // 20: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	27, // 21: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	13, // 22: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 23: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 11: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	9,  // 12: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	10, // 13: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	25, // 14: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	7,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	8,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	6,  // 17: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	26, // 18: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	26, // 19: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	13, // 20: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	27, // 21: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	28, // 22: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	14, // 23: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 24: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -2016,7 +2131,7 @@ func file_internal_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

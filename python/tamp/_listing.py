@@ -62,7 +62,8 @@ class Selection:
             cell = run["partition"], run["window"]
             written[cell] = max(written.get(cell, 0), int(run["written"]))
         read = [{"partition": cell[0], "window": cell[1], "written": version} for cell, version in written.items()]
-        return {"table_id": listed["id"], "incarnation": listed["incarnation"], "cells": self.cells(), "read": read}
+        table = {"table_id": listed["id"], "incarnation": listed["incarnation"], "version": listed["version"]}
+        return table | {"cells": self.cells(), "read": read}
 
 
 def _file_of(file: Message, run: Message, store: Store) -> File:

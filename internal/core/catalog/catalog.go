@@ -111,6 +111,8 @@ type scratch struct {
 	buf, tidied   []byte
 	leavingRuns   leavingRuns
 	grants        []wire.Grant
+	// The cells that the replacement being applied has runs for.
+	refilled map[Cell]bool
 	// The lease of the block's token that is being used.
 	spending lease
 }

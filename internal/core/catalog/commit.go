@@ -69,6 +69,9 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if out.files > 0 {
 		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
 		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
+		if flags == 0 && c.AtLevel2() {
+			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
+		}
 	}
 	c.replaceInputs(j, in, files, from)
 	c.totals.CommittedJobs++
@@ -90,7 +93,9 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 	facts := in.facts
 	facts.Last = j.lastAdjacentNumber(facts.Last)
 	c.buf = t.appendLive(c.buf[:0], output, facts, files)
-	c.observer.Freed(t, j.spans[0], c.replaceRuns(t, j.spans[0], c.buf))
+	around := c.replaceRuns(t, j.spans[0], c.buf)
+	c.noteIfMergedAway(t, output.Cell, facts.Written, around)
+	c.observer.Freed(t, j.spans[0], around)
 	for _, s := range j.spans[1:] {
 		c.observer.Freed(t, s, c.replaceRuns(t, s, nil))
 	}

@@ -87,8 +87,12 @@ func (d *draft) absorb(next *draft) bool {
 // saveDrafts replaces the runs in a span of a merge. One that has no files left gives its numbers to the run before it,
 // so that the cell goes on counting from where it was.
 func (c *Catalog) saveDrafts(m *Merge, s Span, drafts []draft) {
-	var kept []*draft
+	var (
+		kept    []*draft
+		written Version
+	)
 	for i := range drafts {
+		written = max(written, drafts[i].facts.Written)
 		if d := &drafts[i]; len(d.files) > 0 {
 			kept = append(kept, d)
 		} else if len(kept) > 0 {
@@ -99,5 +103,5 @@ func (c *Catalog) saveDrafts(m *Merge, s Span, drafts []draft) {
 	for _, d := range kept {
 		packed = m.Table.appendLive(packed, d.Place, d.facts, d.files)
 	}
-	c.replaceRuns(m.Table, s, packed)
+	c.noteIfMergedAway(m.Table, s.Cell, written, c.replaceRuns(m.Table, s, packed))
 }

@@ -57,7 +57,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.producers, t.producerSum = newProducers(), 0
 	delete(c.byName, req.GetTable())
 	c.droppedIDs[req.GetTable()] = t.table
-	t.forced, t.recentAlters = nil, nil
+	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}
 	t.spec = clone(t.spec)
 	t.spec.FormatOptions = ""
 	c.setRetention(t, nil)

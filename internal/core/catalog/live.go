@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"sort"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 )
@@ -71,4 +73,20 @@ func (t *tableState) TooLarge(bytes uint64, packedBytes int) bool {
 // Outweighs reports whether an old run is over some times the size of newer ones, by the table's merge rule.
 func (t *tableState) Outweighs(old, newer Weight, times uint64) bool {
 	return old.Outweighs(newer, times, t.NewestWins())
+}
+
+// markHidingDeleted keeps a purge due for the outputs of a job that could not drop tombstones. A newer row may have
+// overwritten one there, and the row that it deleted is then still in an older run, though no tombstone is left.
+func markHidingDeleted(inputs string, outputs []File, overwrote bool) {
+	for run := range runstore.Each(inputs) {
+		for in := range run.EachFile() {
+			if in.TombstoneKind() == runstore.NoTombstones || !overwrote && !in.Has(runstore.HidesDeleted) {
+				continue
+			}
+			first := sort.Search(len(outputs), func(i int) bool { return outputs[i].MaxKey >= in.MinKey })
+			for i := first; i < len(outputs) && outputs[i].MinKey <= in.MaxKey; i++ {
+				outputs[i].Flags |= runstore.HidesDeleted
+			}
+		}
+	}
 }

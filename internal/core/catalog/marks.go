@@ -113,9 +113,11 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 		if len(packed) > 0 {
 			holds := c.backups.inForce()
 			named, _ := findHold(holds, m.LastHold+1)
-			runs := c.leavingRuns.read(string(packed), holds[:named])
+			gone := string(packed)
+			runs := c.leavingRuns.read(gone, holds[:named])
 			c.discard(t, runs, m.Successor)
 			t.runs.Splice(first, last, "")
+			c.noteDropped(t, gone)
 			runs.overlaidRows = counter.OverlaidRows
 			c.setSize(t, t.size.minus(runs.size), t.pairs-counter.Pairs)
 			if !listed {

@@ -86,6 +86,8 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	c.observer.Freed(t, run.Span(), left)
 	if len(left) > 0 {
 		c.noteWritten(t, run.Cell)
+	} else {
+		c.noteEmptied(t, run.Cell, t.version, false)
 	}
 	return nil
 }
@@ -198,6 +200,9 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 		j.inputs = whole.Record
 	}
 	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
+	if c.AtLevel2() {
+		markHidingDeleted(j.inputs, files, false)
+	}
 	c.replaceInputs(j, in, files, from)
 	return nil
 }

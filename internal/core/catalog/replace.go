@@ -14,7 +14,7 @@ import (
 // change other than a merge. A position would not do, since a merge gives late rows an older one.
 //
 // A cell has no record of its own. Each run has the version that added it, a merge's runs take the greatest of their
-// inputs', and the cell's is the greatest among its runs.
+// inputs', and the cell's is the greatest among its runs. emptied.go has what is kept when the last one goes.
 
 // The guard is checked in one step, so its size is bounded.
 const (
@@ -38,6 +38,9 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
+	if c.AtLevel2() {
+		now = t.withEmptied(r, &scan)
+	}
 	for i, read := range r.GetRead() {
 		cell := rules.CellRead(read)
 		switch {
@@ -50,12 +53,26 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	if len(now) > len(r.GetRead()) {
 		return now[len(r.GetRead())].conflict()
 	}
+	if c.AtLevel2() && r.Version != nil && Version(r.GetVersion()) < t.emptied.forgotten {
+		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
+	}
 	return nil
 }
 
 type cellVersion struct {
 	Cell
 	written Version
+	merged  bool // It has no runs, and a merge took the last.
+}
+
+// noteVersion takes the runs of cells in order.
+func noteVersion(versions []cellVersion, cell Cell, written Version) []cellVersion {
+	if len(versions) == 0 || versions[len(versions)-1].Cell != cell {
+		return append(versions, cellVersion{Cell: cell, written: written})
+	}
+	last := &versions[len(versions)-1]
+	last.written = max(last.written, written)
+	return versions
 }
 
 func (v cellVersion) conflict() *wire.Outcome {
@@ -65,6 +82,7 @@ func (v cellVersion) conflict() *wire.Outcome {
 // A cellScan is what some cells hold now, and what it took to find out.
 type cellScan struct {
 	versions    []cellVersion
+	untidied    []cellVersion // By the runs that are dropped, and still stored.
 	runs, seeks int
 	whole       bool // It ended within its limits.
 }
@@ -74,11 +92,9 @@ func (s *cellScan) work() int { return (s.runs + s.seeks*runsPerSeek) / runsPerW
 func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellScan) {
 	visit := func(run *Run) bool {
 		if t.Live(run) {
-			if len(s.versions) == 0 || s.versions[len(s.versions)-1].Cell != run.Cell {
-				s.versions = append(s.versions, cellVersion{Cell: run.Cell})
-			}
-			last := &s.versions[len(s.versions)-1]
-			last.written = max(last.written, run.Facts().Written)
+			s.versions = noteVersion(s.versions, run.Cell, run.Facts().Written)
+		} else {
+			s.untidied = noteVersion(s.untidied, run.Cell, run.Facts().Written)
 		}
 		s.runs++
 		return s.runs <= maxRuns
@@ -96,5 +112,10 @@ func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
 	if len(req.Rare.GetReplace().GetRead()) == 0 {
 		return
 	}
+	c.refilled = map[Cell]bool{}
+	for run := range runstore.Each(req.Runs) {
+		c.refilled[run.Cell] = true
+	}
 	c.dropMarked(t, runstore.Mark{Cells: req.Rare.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.Runs, from)})
+	c.refilled = nil
 }

@@ -202,7 +202,7 @@ func (w *snapshotWriter) table(im *Image) {
 		Kept:      uint64(len(im.kept)),
 		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
 		Id: uint64(im.table), ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
-		IngestedBytes: im.ingestedBytes, MergedBytes: im.mergedBytes,
+		IngestedBytes: im.ingestedBytes, MergedBytes: im.mergedBytes, Emptied: im.emptied.latest, ForgottenWritten: uint64(im.emptied.forgotten),
 	}
 	im.producers.Scan(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))

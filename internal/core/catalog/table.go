@@ -68,6 +68,7 @@ type tableState struct {
 	kept        []keptRuns // Images share it, so it is only appended to or replaced.
 	keptBytes   uint64
 	marked      markedRuns
+	emptied     emptiedCells
 	// These are replaced, never changed. See rememberAlter.
 	forced       []*wire.ForcedMerge
 	recentAlters []uint64

@@ -401,3 +401,33 @@ func TestATombstoneBehindAQuarantinedRunIsPurgedOnceThatIsFreed(t *testing.T) {
 	e.finishAll()
 	e.mustHold(1)
 }
+
+func TestADeletedRowIsPurgedAlthoughItsKeyIsWrittenAgain(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{QuietMs: 1000, PurgeMs: 100_000}, "t"))
+	e.put(keysFrom(0, 1000, 1), false)
+	e.put([]int{7}, true)
+	// The first of these takes the tombstone's place, and the others merge with it again.
+	for i, key := range []int{7, 2000, 2001} {
+		e.put([]int{key}, false)
+		e.SetTime(time.Duration(i+1) * 2 * time.Second)
+		e.finishAll()
+	}
+	holdsDeleted := func() bool {
+		return slices.ContainsFunc(e.list(), func(run *tampv1.Run) bool {
+			return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return slices.Contains(e.objects[f.GetPath()], row{7, 1}) })
+		})
+	}
+	if runs := e.list(); len(runs) != 2 || !holdsDeleted() || runs[1].GetFiles()[0].GetTombstones() != 0 {
+		t.Fatalf("before the purge the runs are %v", runs)
+	}
+	e.lead()
+	e.SetTime(100 * time.Second)
+	e.finishAll()
+	if err := e.check(); err != nil || holdsDeleted() {
+		t.Fatalf("after the purge period the deleted row is listed: %v; %v", holdsDeleted(), err)
+	}
+	e.SetTime(1000 * time.Second)
+	if rounds := e.finishAll(); rounds != 0 {
+		t.Errorf("%d more rounds of jobs followed", rounds)
+	}
+}

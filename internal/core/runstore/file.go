@@ -47,6 +47,8 @@ const (
 	hasMaker        FileFlags = 16
 	// Whatever the file declares, it hides no row: its job could drop tombstones, or was given none.
 	Purged FileFlags = 32
+	// A row of the file may have overwritten a tombstone, and so be all that hides a deleted row in an older run.
+	HidesDeleted FileFlags = 64
 )
 
 // Has reports whether a flag is set.
@@ -58,7 +60,7 @@ type Tombstones uint8
 // The values rise with the need for a purge, and are stored.
 const (
 	NoTombstones Tombstones = iota
-	// PossibleTombstones are those of a file that does not count them.
+	// PossibleTombstones are those of a file that does not count them, or whose rows may have overwritten some.
 	PossibleTombstones
 	DeclaredTombstones
 )
@@ -77,6 +79,8 @@ func (o *Optional) TombstoneKind() Tombstones {
 		return PossibleTombstones
 	case o.Tombstones > 0:
 		return DeclaredTombstones
+	case o.Has(HidesDeleted):
+		return PossibleTombstones
 	}
 	return NoTombstones
 }

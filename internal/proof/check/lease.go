@@ -326,8 +326,9 @@ func (c *Checker) checkLost(l *lease, u use) {
 	case l.givenUp <= u.received || u.saysBeaten() && l.kind == ingest:
 	case l.kind == ingest && slices.ContainsFunc(l.uses, func(o use) bool { return o.saysBeaten() && o.result != u.result && o.sent < u.received }):
 		// A duplicate ended the ingest, so any other result is late.
-	case u.verdict == late && l.kind == ingest && l.result != nil && l.result.first.sent < l.table.importEnded && l.table.importBegan <= u.received:
-		// Its result can have come part-way through an import.
+	case u.verdict == late && l.kind == ingest && l.table.importBegan <= u.received &&
+		slices.ContainsFunc(l.uses, func(o use) bool { return o.result != nil && o.sent < min(u.received, l.table.importEnded) }):
+		// A result can have come part-way through an import.
 	case u.received < expiry:
 		c.violate(7, "lease ended early", by(l.lastOpen, u.stamp), "%v got %v at %v, and was to last until %v", l.token, u.verdict, u.received, expiry)
 	case u.result != nil && u.result.flaw == "" && u.result.first.sent+transit < expiry &&

@@ -154,7 +154,7 @@ func (p *replay) dropsListedFile(l *lease) bool {
 	})
 }
 
-// checkConflict demands a cause for a conflict. A merge is none, unless it may have left a cell empty.
+// checkConflict demands a cause for a conflict. A merge is none.
 func (c *Checker) checkConflict(l *lease, u use) {
 	if u.result == nil || u.result.swap == nil {
 		c.violate(6, "wrong verdict", by(u.stamp), "%v got a conflict, and replaces no cells", l.token)
@@ -170,7 +170,7 @@ func (c *Checker) checkConflict(l *lease, u use) {
 			return false
 		}
 		if other.kind == attempt {
-			return (other.replacement || len(other.result.files) == 0) && len(other.inputRuns) > 0 && coversCell(s.cells, *other.inputRuns[0].cell)
+			return other.replacement && len(other.inputRuns) > 0 && coversCell(s.cells, *other.inputRuns[0].cell)
 		}
 		return other.result.swap != nil || slices.ContainsFunc(other.result.cells, func(cell *cellKey) bool {
 			return coversCell(s.cells, *cell) && (other.version == 0 || other.version > s.read[cell])

@@ -1059,7 +1059,7 @@ func (x *CommitRequest) GetReplace() *Replacement {
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
-// exactly these cells still have runs, and none was written to since. Merges do not count as writes.
+// no cell in the range was written to since. Merges do not count as writes.
 type Replacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the listing's table.
@@ -1068,7 +1068,9 @@ type Replacement struct {
 	// The listing's filters. Required, even if it is empty for the whole table.
 	Cells *Cells `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Every cell of the listing, in its order. At most 10,000, with at most 50,000 runs.
-	Read          []*CellVersion `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
+	Read []*CellVersion `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
+	// That of the listing's table. Without it, a write to a cell that was read as empty goes unnoticed once the cell is empty again.
+	Version       *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1131,13 @@ func (x *Replacement) GetRead() []*CellVersion {
 		return x.Read
 	}
 	return nil
+}
+
+func (x *Replacement) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
 }
 
 type CellVersion struct {
@@ -1477,12 +1486,15 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x9a\x01\n" +
+	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\xc5\x01\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
 	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12(\n" +
-	"\x04read\x18\x04 \x03(\v2\x14.tamp.v1.CellVersionR\x04read\"]\n" +
+	"\x04read\x18\x04 \x03(\v2\x14.tamp.v1.CellVersionR\x04read\x12\x1d\n" +
+	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"]\n" +
 	"\vCellVersion\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x18\n" +
@@ -1603,6 +1615,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 	}
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_table_proto_init()
+	file_proto_tamp_v1_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
