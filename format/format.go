@@ -61,6 +61,9 @@ type Seeker interface {
 	NewRangeReader(file io.ReaderAt, size int64, keys KeyRange) (Reader, error)
 }
 
+// ErrCannotSeek is the error of NewRangeReader for a file of which no part can be trusted without the whole file's checksum.
+var ErrCannotSeek = errors.New("it can only be read whole")
+
 // KeyRange includes both of its ends. An end that is nil is open.
 type KeyRange struct{ Min, Max []byte }
 

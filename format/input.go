@@ -65,7 +65,8 @@ func (c *cursor) fetch() error {
 	}
 	began := time.Now()
 	_, seeks := c.codec.(Seeker)
-	c.partial = seeks && !c.keys.covers(c.files[0])
+	// A file that a seek would fetch whole is checked whole.
+	c.partial = seeks && !c.keys.covers(c.files[0]) && c.files[0].Bytes > 4*seekBytes
 	in, err := c.openObject(c.files[0], c.partial)
 	if err != nil {
 		return err
@@ -83,6 +84,15 @@ func (c *cursor) next() error {
 			}
 		}
 		more, err := c.read()
+		if c.partial && errors.Is(err, ErrCannotSeek) {
+			file := c.in.file
+			c.close()
+			c.partial = false
+			if c.in, err = c.openObject(file, false); err != nil {
+				return err
+			}
+			continue
+		}
 		if err != nil {
 			return c.in.blame(err)
 		}

@@ -10,8 +10,15 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// maxBlockBytes keeps one file from taking all of a worker's memory. Blocks are usually some kilobytes.
-const maxBlockBytes = 256 << 20
+// Blocks are usually some kilobytes, but hold whole rows.
+const (
+	// maxBlockBytes is what the offsets within a block can reach.
+	maxBlockBytes = 1<<31 - 1
+	// These keep a small file from taking all of a worker's memory. Snappy cannot shrink a block by more than its factor,
+	// and the other methods, which can, have a limit that a row of 256 MiB and its neighbours are within.
+	maxSnappyFactor    = 32
+	maxTightBlockBytes = 257 << 20
+)
 
 // maxPooledBytes is the largest buffer that is kept for another file.
 const maxPooledBytes = 1 << 20
@@ -47,8 +54,12 @@ func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	if n < 0 || n > maxBlockBytes {
-		return nil, unsupported("it has a block of %d bytes, and the limit is %d", n, maxBlockBytes)
+	limit := maxTightBlockBytes
+	if method == block.SnappyCompressionIndicator {
+		limit = min(maxSnappyFactor*len(stored), maxBlockBytes)
+	}
+	if n < 0 || n > limit {
+		return nil, unsupported("it has a block of %d bytes, and the limit is %d", n, limit)
 	}
 	buffer.plain = resized(buffer.plain, n)
 	if method == block.SnappyCompressionIndicator {
@@ -70,8 +81,13 @@ func (e *blockEntries) reset(data []byte) error {
 		return errMalformedBlock
 	}
 	restarts := int64(binary.LittleEndian.Uint32(data[len(data)-4:]))
-	end := int64(len(data)) - 4 - 4*restarts
-	if end < 0 {
+	end := int64(len(data)) - 4
+	// RocksDB sets this bit if a hash table, and then its size in two bytes, follow the restart points.
+	const hasHashTable = 1 << 31
+	if restarts&hasHashTable != 0 && end >= 2 {
+		restarts, end = restarts-hasHashTable, end-2-int64(binary.LittleEndian.Uint16(data[end-2:]))
+	}
+	if end -= 4 * restarts; end < 0 {
 		return errMalformedBlock
 	}
 	e.rest, e.key = data[:end], e.key[:0]

@@ -13,6 +13,7 @@ type blockBuilder struct {
 	// lastKey has no trailer. It outlasts the block.
 	lastKey                  []byte
 	perRestart, untilRestart int
+	lastTrailerAt            int
 }
 
 func (b *blockBuilder) start(entriesPerRestart int) {
@@ -43,9 +44,13 @@ func (b *blockBuilder) add(key []byte, trailerLength int, trailer uint64, value 
 	}
 	at += copy(out[at:], own)
 	binary.LittleEndian.PutUint64(out[at:], trailer)
-	at += trailerLength
+	b.lastTrailerAt, at = at, at+trailerLength
 	at += copy(out[at:], value)
 	b.bytes = out[:at]
+}
+
+func (b *blockBuilder) setLastTrailer(trailer uint64) {
+	binary.LittleEndian.PutUint64(b.bytes[b.lastTrailerAt:], trailer)
 }
 
 // finish returns the block, which lasts until the next start.

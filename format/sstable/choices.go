@@ -39,7 +39,6 @@ const (
 	usualBloomBits = 10
 	// In a file with fewer rows, rounding hides how many bits its filter gave each key.
 	minRowsToMeasureBloom = 2000
-	bloomCheckEvery       = 16
 )
 
 // choices are what the writers of a merge's inputs chose, for its outputs to keep. Where they differ, the
@@ -51,6 +50,8 @@ type choices struct {
 	// prefixBloom is set once a filter has denied one of its file's keys. Its engine filters by a prefix of each
 	// key, and a filter of whole keys would hide rows from that engine. Having none is always right.
 	prefixBloom bool
+	// These say whose formats the inputs have.
+	fromRocksDB, fromPebble bool
 }
 
 // learn notes the choices of one input, and returns its reader.
@@ -70,7 +71,18 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.compression, c.bloomBits = max(c.compression, compressionOf(t.compression)), max(c.bloomBits, bits)
+	c.fromRocksDB, c.fromPebble = c.fromRocksDB || t.version == 0, c.fromPebble || t.version != 0
 	return rows, nil
+}
+
+// magic ends a new file. RocksDB opens only files with its own, whose layout is the same. A database of Pebble ingests only those with Pebble's.
+func (c *choices) magic() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fromRocksDB && !c.fromPebble {
+		return rocksDBMagic
+	}
+	return pebbleMagic
 }
 
 // forOutput returns the compression of a new file, and its filter's bits for each key, or 0 for no filter.
@@ -87,19 +99,16 @@ func (c *choices) forOutput() (method compression, bloomBits int) {
 	return method, c.bloomBits
 }
 
-// A bloomChecker looks some of a file's keys up in the file's own filter.
+// A bloomChecker looks each of a file's keys up in the file's own filter.
 type bloomChecker struct {
 	format.Reader
 	filter  []byte
 	choices *choices
-	rows    int
 }
 
 func (b *bloomChecker) Next(row *format.Row) error {
 	err := b.Reader.Next(row)
-	b.rows++
-	sampled := b.rows <= bloomCheckEvery || b.rows%bloomCheckEvery == 0
-	if err == nil && sampled && !bloom.FilterPolicy(usualBloomBits).MayContain(sstable.TableFilter, b.filter, row.Key) {
+	if err == nil && !bloom.FilterPolicy(usualBloomBits).MayContain(sstable.TableFilter, b.filter, row.Key) {
 		b.choices.mu.Lock()
 		b.choices.prefixBloom = true
 		b.choices.mu.Unlock()

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/quarrystone/tamp/format"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+var errNoRows = errors.New("it has no rows")
+
 // Inspect returns a file's size, rows and key range, from its properties and its first and last blocks.
+// A file of RocksDB is read whole, since no property tells of its blob values or wide columns.
 // It refuses a file that cannot be merged, with [format.ErrUnsupported].
 func Inspect(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
 	defer func() {
@@ -21,6 +25,9 @@ func Inspect(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
 	t, err := openTable(file, size)
 	if err != nil {
 		return nil, err
+	}
+	if t.hasPlainRows() {
+		return inspectRows(t)
 	}
 	reader, err := newPebbleReader(t, format.KeyRange{})
 	if err != nil {
@@ -38,5 +45,50 @@ func Inspect(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
 	if err := rows.Error(); err != nil {
 		return nil, fmt.Errorf("reading a block: %w", err)
 	}
-	return nil, errors.New("it has no rows")
+	return nil, errNoRows
+}
+
+func inspectRows(t *table) (*tampv1.File, error) {
+	r, err := newRowReader(t, format.KeyRange{})
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	if t.version == 0 {
+		t.file = &aheadReader{file: t.file, size: t.size}
+	} else if len(r.blocks) > 2 {
+		r.blocks = slices.Delete(r.blocks, 1, len(r.blocks)-1)
+	}
+	inspected := &tampv1.File{Bytes: uint64(t.size), Rows: t.rows}
+	for row, first := new(format.Row), true; ; first = false {
+		switch err := r.Next(row); {
+		case err == io.EOF && first: //nolint:errorlint // An EOF that is wrapped means a file cut short.
+			return nil, errNoRows
+		case err == io.EOF: //nolint:errorlint // As above.
+			return inspected, nil
+		case err != nil:
+			return nil, err
+		case first:
+			inspected.MinKey = bytes.Clone(row.Key)
+		}
+		inspected.MaxKey = append(inspected.MaxKey[:0], row.Key...)
+	}
+}
+
+// An aheadReader serves small reads that follow each other from a few large ones.
+type aheadReader struct {
+	file         io.ReaderAt
+	size, offset int64
+	held         []byte
+}
+
+func (a *aheadReader) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < a.offset || offset+int64(len(p)) > a.offset+int64(len(a.held)) {
+		a.held = resized(a.held, int(max(int64(len(p)), min(maxPooledBytes, a.size-offset))))
+		n, err := a.file.ReadAt(a.held, offset)
+		if a.offset, a.held = offset, a.held[:n]; n < len(p) {
+			return 0, err
+		}
+	}
+	return copy(p, a.held[offset-a.offset:]), nil
 }

@@ -27,9 +27,15 @@ const (
 // newReader reads blocks of rows itself, at half the cost of Pebble's iterator, which can also go backwards and seek.
 // Pebble reads its other layouts.
 func newReader(t *table, keys format.KeyRange) (format.Reader, error) {
-	if t.version == 0 || t.version >= versionColumns || t.hasValueBlocks {
+	if !t.hasPlainRows() {
 		return newPebbleReader(t, keys)
 	}
+	return newRowReader(t, keys)
+}
+
+func (t *table) hasPlainRows() bool { return t.version < versionColumns && !t.hasValueBlocks }
+
+func newRowReader(t *table, keys format.KeyRange) (*rowReader, error) {
 	r := &rowReader{table: t, buffer: readBuffers.Get().(*blockBuffer)}
 	var err error
 	if r.blocks, err = r.indexed(t.index, keys); err != nil || !t.hasTwoLevels {

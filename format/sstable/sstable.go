@@ -2,8 +2,8 @@
 //
 // A value is a SET and a tombstone any kind of point deletion. A file may hold several versions of a
 // key, newest first, as a live database's files do. Sequence numbers mean nothing between files, since
-// a run's position says which is newer. In outputs they are zero, except in an append-only table,
-// where they count down among rows with the same key, as Pebble's order requires.
+// a run's position says which is newer. In outputs they are zero, except among an append-only table's
+// rows with the same key, where they count down, as Pebble's order requires.
 //
 // A merge's outputs keep the compression and the Bloom filters of its inputs.
 package sstable
@@ -26,11 +26,16 @@ type sstables struct{}
 func (sstables) Name() string { return Name }
 
 func (sstables) Codec(table *tampv1.TableSpec) (format.Codec, error) {
-	return &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}, nil
+	c := &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, blockBytes: dataBlockBytes}
+	if target := table.GetPolicy().GetTargetFileBytes(); target > 0 {
+		c.blockBytes = int(min(max(target/blocksPerSmallFile, minDataBlockBytes), dataBlockBytes))
+	}
+	return c, nil
 }
 
 type codec struct {
 	appendOnly bool
+	blockBytes int
 	inputs     choices
 }
 
@@ -54,6 +59,9 @@ func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRang
 	t, err := openTable(file, size)
 	if err != nil {
 		return nil, err
+	}
+	if t.versionInDoubt() {
+		return nil, format.ErrCannotSeek
 	}
 	return newReader(t, keys)
 }

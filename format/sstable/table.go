@@ -58,6 +58,8 @@ type table struct {
 	merger      string
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
 	hasTwoLevels, hasValueBlocks bool
+	// byEngine is set by a property that Pebble and RocksDB always write, and this package never does.
+	byEngine bool
 }
 
 // openTable refuses every file whose meaning a merge would change.
@@ -74,6 +76,8 @@ func openTable(file io.ReaderAt, size int64) (*table, error) {
 			properties, _ = block.DecodeHandle(value)
 		case bloomName:
 			t.bloom, _ = block.DecodeHandle(value)
+		case "rocksdb.range_del", "rocksdb.range_del2":
+			return unsupported("it has range deletions") // Older writers did not count them in a property.
 		}
 		return nil
 	})
@@ -84,6 +88,12 @@ func openTable(file io.ReaderAt, size int64) (*table, error) {
 		return nil, unsupported("it has no properties, like a file of LevelDB")
 	}
 	return t, t.readPairs(properties, t.version >= versionColumnProperties, t.noteProperty)
+}
+
+// versionInDoubt reports whether only the whole file's checksum can show that its values are read rightly. No checksum of its own
+// covers the version, and nothing else tells the first whose values have a prefix from those before it.
+func (t *table) versionInDoubt() bool {
+	return t.version != 0 && t.version <= versionValuePrefix && (t.byEngine || t.version != writtenVersion)
 }
 
 func unsupported(reason string, args ...any) error {
@@ -183,6 +193,8 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.hasTwoLevels = number == twoLevelIndex
 	case "pebble.num.value-blocks":
 		t.hasValueBlocks = number > 0
+	case "rocksdb.property.collectors":
+		t.byEngine = true
 	case "rocksdb.num.entries":
 		t.rows = number
 	case "rocksdb.compression":

@@ -2,7 +2,9 @@ package sstable
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math"
 	"sync"
@@ -19,12 +21,14 @@ import (
 const (
 	// writtenVersion is the plainest of Pebble's formats, and one that a database of any format version can ingest.
 	writtenVersion = 2
-	dataBlockBytes = 32 << 10
+	// A file's size counts its open block before compression, so with a small target blocks are smaller.
+	dataBlockBytes, minDataBlockBytes = 32 << 10, 1 << 10
+	blocksPerSmallFile                = 4
 	// A search within a block starts at a restart point, whose key is stored whole.
 	rowsPerRestart = 16
 	// anyMerger is the name by which a file says that it needs no merge operator, so that any engine opens it.
 	anyMerger = "nullptr"
-	// firstOfKey is the sequence number that an append-only table's first row for a key gets.
+	// firstOfKey is the sequence number that an append-only table's first row for a repeated key gets.
 	firstOfKey = 1 << 40
 )
 
@@ -67,11 +71,16 @@ func newWriter(file io.Writer, c *codec) *writer {
 
 func (w *writer) Add(row *format.Row) error {
 	var sequence uint64
-	if w.codec.appendOnly {
-		sequence = firstOfKey
-		if w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
-			sequence = w.trailer>>8 - 1
+	if w.codec.appendOnly && w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
+		// A key's only row has no sequence number, as a database demands of what it ingests. It gets one when a second follows.
+		if w.trailer>>8 == 0 {
+			w.trailer |= firstOfKey << 8
+			w.data.setLastTrailer(w.trailer)
 		}
+		sequence = w.trailer>>8 - 1
+	}
+	if open := len(w.data.bytes); open >= w.codec.blockBytes || open > 0 && open+len(row.Value) > maxPooledBytes {
+		w.endDataBlock()
 	}
 	value := row.Value
 	w.trailer = sequence<<8 | kindSet
@@ -87,9 +96,6 @@ func (w *writer) Add(row *format.Row) error {
 	w.rows++
 	w.keyBytes += uint64(len(row.Key) + trailerBytes)
 	w.valueBytes += uint64(len(value))
-	if len(w.data.bytes) >= dataBlockBytes {
-		w.endDataBlock()
-	}
 	return w.err
 }
 
@@ -110,6 +116,13 @@ var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 
 // writeBlock may use the spare capacity of plain. After an error it writes nothing more.
 func (w *writer) writeBlock(plain []byte, method compression) block.Handle {
+	if len(plain) > maxBlockBytes {
+		w.err = cmp.Or(w.err, fmt.Errorf("a row or an index needs a block of %d bytes, and the limit is %d", len(plain), maxBlockBytes))
+		return block.Handle{}
+	}
+	if method == zstdCompression && len(plain) > maxTightBlockBytes {
+		method = snappyCompression
+	}
 	stored, indicator := plain, block.NoCompressionIndicator
 	switch method {
 	case snappyCompression:
@@ -168,7 +181,7 @@ func (w *writer) Close() error {
 	footer := make([]byte, footerBytes)
 	appendHandle(appendHandle(append(footer[:0], byte(block.ChecksumTypeCRC32c)), metaindex), index)
 	binary.LittleEndian.PutUint32(footer[footerBytes-12:], writtenVersion)
-	copy(footer[footerBytes-8:], pebbleMagic)
+	copy(footer[footerBytes-8:], w.codec.inputs.magic())
 	w.write(footer)
 
 	if cap(w.data.bytes)+cap(w.index.bytes) <= maxPooledBytes {
