@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // betweenCSVRecords is what the parser passes over before a record: empty lines.
@@ -28,6 +29,7 @@ func (o Options) readCSV(s *source, head []byte, add func([]field) error) error 
 	// A heading such as "key, value" shows that the space belongs to the separator.
 	gaps := strings.Count(first.text, string(separator))
 	reader.TrimLeadingSpace = separator != '\t' && gaps > 0 && gaps == strings.Count(first.text, string(separator)+" ")
+	indent := strings.TrimSuffix(first.text, strings.TrimLeftFunc(first.text, unicode.IsSpace))
 
 	var table csvTable
 	for {
@@ -45,10 +47,21 @@ func (o Options) readCSV(s *source, head []byte, add func([]field) error) error 
 		if err != nil {
 			return err
 		}
-		if bytes.IndexByte(typed, '"') >= 0 {
+		if rest := bytes.TrimLeftFunc(typed, unicode.IsSpace); reader.TrimLeadingSpace && !bytes.HasPrefix(rest, []byte{'"'}) && len(rest) > 0 {
+			// The first cell follows no separator, so its spaces are its own, but for an indent that the heading has too.
+			cells[0] = strings.TrimPrefix(string(typed[:len(typed)-len(rest)]), indent) + cells[0]
+		}
+		switch {
+		case o.WholeLines && !bytes.HasSuffix(typed, []byte{s.lineEnd}):
+			err = errors.New("the last line has no end; the program that wrote it may have failed")
+		case bytes.IndexByte(typed, '"') >= 0:
 			err = restoreLineBreaks(cells, typed, separator, s.lineEnd)
-		} else if blank(cells...) {
+		case blank(cells...) && (len(cells) == 1 || strings.Join(cells, "") == ""):
 			continue
+		case blank(cells...):
+			err = errors.New("the row has only spaces; remove it, or put its cells in quotes")
+		case len(table.heading) == 1 && strings.Contains(cells[0], "\t"):
+			err = errors.New("the row has a tab, and the heading has one column; name the other columns, or put the cell in quotes")
 		}
 		if err == nil {
 			err = table.add(cells, add)

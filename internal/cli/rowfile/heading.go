@@ -44,16 +44,19 @@ func (l headLine) cells(separator rune) []string {
 	return cells
 }
 
-// keySeparator returns the separator under which the line has the key's column, if there is one.
-func (l headLine) keySeparator(keyNames []string) (rune, bool) {
+// keySeparator returns the separator under which the line has the key's column, if there is one. Of several it takes the one
+// that gives the most cells, since a tab beside the name would otherwise pass for its padding.
+func (l headLine) keySeparator(keyNames []string) (best rune, found bool) {
+	most := 0
 	for _, separator := range separators {
-		for _, cell := range l.cells(separator) {
-			if slices.ContainsFunc(keyNames, func(name string) bool { return sameName(cell, name) }) {
-				return separator, true
-			}
+		cells := l.cells(separator)
+		if len(cells) > most && slices.ContainsFunc(cells, func(cell string) bool {
+			return slices.ContainsFunc(keyNames, func(name string) bool { return sameName(cell, name) })
+		}) {
+			best, most = separator, len(cells)
 		}
 	}
-	return 0, false
+	return best, most > 0
 }
 
 // findHeading returns the heading's line and the file's separator. It passes over no line that
@@ -92,19 +95,27 @@ func (l headLine) isTitle(separator rune, columns int) bool {
 	return blank(l.text) || cells != nil && blank(cells...) || l.text == "sep="+string(separator) || len(cells) == 1 && columns > 1
 }
 
-// checkRivals looks for a line below that names the key in another column, as the real heading does
-// under a title such as "Sorted by,id". Without --key every column's name is checked, so no title can pass.
+// checkRivals looks for a line below that names the key in another column, as the real heading does under a title such as
+// "Sorted by,id", or that has more columns than a title such as "ID". Without --key every column's name is checked, so no longer title can pass.
 func (o Options) checkRivals(heading headLine, separator rune, below []headLine) error {
+	rival := func(line headLine) error {
+		return fmt.Errorf("lines %d and %d both name the column %q; say which is the heading, with --heading-line", heading.number, line.number, o.keyNames()[0])
+	}
+	names := heading.cells(separator)
+	for _, line := range below {
+		if other, found := line.keySeparator(o.keyNames()); found && len(names) == 1 && len(line.cells(other)) > 1 {
+			return rival(line)
+		}
+	}
 	if o.KeyField == "" {
 		return nil
 	}
-	names := heading.cells(separator)
 	column := slices.IndexFunc(names, func(name string) bool { return sameName(name, o.KeyField) })
 	for _, line := range below {
 		for i, cell := range line.cells(separator) {
 			cell = strings.TrimSpace(cell)
 			if i != column && (cell == o.KeyField || cell == strings.TrimSpace(names[column])) {
-				return fmt.Errorf("lines %d and %d both name the column %q; say which is the heading, with --heading-line", heading.number, line.number, o.KeyField)
+				return rival(line)
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	Delete bool
 	// HeadingLine is the line of a CSV file's heading, counted from 1. With 0 it is looked for.
 	HeadingLine int
+	// WholeLines refuses CSV whose last line has no end, and so may be cut short.
+	WholeLines bool
 }
 
 // A field is one named value of a record. Its text is a string's content, or any other JSON value as written.
@@ -127,6 +129,9 @@ func fillStandard(row *Row, record []field) error {
 		seen[i] = true
 		if f.null() {
 			continue
+		}
+		if name == "key" && f.notString && f.text[0] == '{' {
+			return errors.New(`the key is an object, as if the file had one object for each column; give one for each row, as pandas does with orient="records"`)
 		}
 		text := f.text
 		if encoded {

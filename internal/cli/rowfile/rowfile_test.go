@@ -53,6 +53,10 @@ var accepted = []struct {
 	{name: "a surrogate pair", input: `{"key":"\ud83d\ude00","value":""}`, want: "😀="},
 	{name: "a cell like the key's name", input: "id,state\n3,ID\n", options: Options{KeyField: "id", ValueField: "state"}, want: "3=ID"},
 	{name: "a heading that is pointed at", input: "Sorted by,id\nid,name\n1,Ann\n", options: Options{KeyField: "id", ValueField: "name", HeadingLine: 2}, want: "1=Ann"},
+	{name: "a cleared column after tabs", input: "id\t\r\nalice\t\r\n", options: Options{KeyField: "id", Delete: true}, want: "-alice"},
+	{name: "a list in the second column", input: "\tid\n\talice\n", options: Options{KeyField: "id", Delete: true}, want: "-alice"},
+	{name: "a first cell's spaces", input: "key, value\n a, 1\na, 2\n, \n", want: " a=1 a=2"},
+	{name: "an indented file", input: "  key, value\n  a, 1\n", want: "a=1"},
 	{name: "named value", input: `{"id":1,"n":2,"m":3}`, options: Options{KeyField: "id", ValueField: "m"}, want: "1=3"},
 }
 
@@ -106,6 +110,13 @@ func TestRefusesWhatItWouldHaveToGuess(t *testing.T) {
 	check("user_id,state\n1,CA\n3,ID\n4,TX\n", Options{KeyField: "id"}, `line 1, "user_id,state", has no column "id"`)
 	check("Sorted by,id\nid,name\n1,Ann\n", Options{KeyField: "id"}, "lines 1 and 2 both name the column")
 	check("name\nAnn\nid\n", Options{KeyField: "id"}, `line 1, "name", has no column`)
+	check("\tid\n0\talice\n", Options{KeyField: "id"}, `line 2: cell 1, "0", has no heading`)
+	check("ID\nid;name\nalice;Alice\n", Options{KeyField: "id"}, "lines 1 and 2 both name the column")
+	check("key\nkey;value\na;1\n", Options{Delete: true}, "lines 1 and 2 both name the column")
+	check("key\nalice\t\n", Options{Delete: true}, "line 2: the row has a tab")
+	check("key,value\n , \n", Options{}, "line 2: the row has only spaces")
+	check(`{"key":{"0":"a"},"value":{"0":1}}`, Options{}, "line 1: the key is an object")
+	check("key,value\na,12", Options{WholeLines: true}, "line 2: the last line has no end")
 	check("key,value\n", Options{HeadingLine: 7}, "line 7, which --heading-line names")
 	check("key,delete\na,false\n", Options{Delete: true}, `line 2: delete is "false", but --delete`)
 }
