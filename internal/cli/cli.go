@@ -120,6 +120,12 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if helped {
 		return nil
 	}
+	if err == nil {
+		err = checkRepeats(parsed)
+	}
+	if err != nil {
+		removeGuardIn(args)
+	}
 	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
 		command := "tamp"
 		if node := parseErr.Context.Selected(); node != nil {
@@ -128,9 +134,6 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return usagef("%w\nSee \"%s --help\".", err, command)
 	}
 	if err != nil {
-		return err
-	}
-	if err := checkRepeats(parsed); err != nil {
 		return err
 	}
 	return parsed.Run()

@@ -41,6 +41,8 @@ To rewrite some cells in one version, and fail if anything is written to them me
 
 	tamp scan events --window 3600 --json --guard read.json | ./correct | tamp put events --replace read.json
 
+That pipe must bring a row for each key that the scan printed. To add or drop rows, give put a file.
+
 A Parquet table takes Parquet files that are sorted by its columns:
 
 	tamp put logs monday.parquet tuesday.parquet`
@@ -98,7 +100,7 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	if table.Spec.Format == parquet.Name {
-		return c.ingest(ctx, conn, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		return c.ingest(ctx, conn, nil, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			runs, err := c.uploadParquet(ctx, conn, store, ingest)
 			for _, run := range runs {
 				result.Rows += int(run.Files[0].Rows)
@@ -116,7 +118,11 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	result.Rows, result.Deletes = batch.rows, batch.deletes
-	return c.ingest(ctx, conn, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+	var piped *keySum
+	if batch.piped {
+		piped = &batch.keys
+	}
+	return c.ingest(ctx, conn, piped, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 		return batch.upload(ctx, store, ingest)
 	}, result)
 }
@@ -137,13 +143,18 @@ func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.St
 	return store, ingest, nil
 }
 
-func (c *putCmd) ingest(ctx context.Context, conn *connection, upload uploader, result *putResult) error {
+// ingest takes the sum of the rows' keys if they came through a pipe.
+func (c *putCmd) ingest(ctx context.Context, conn *connection, piped *keySum, upload uploader, result *putResult) error {
 	var read *tampv1.Replacement
 	if c.Replace != "" {
-		var err error
-		if read, err = readGuard(c.Replace); err != nil {
+		guard, err := readGuard(c.Replace)
+		if err == nil && piped != nil {
+			err = guard.checkPiped(piped)
+		}
+		if err != nil {
 			return fmt.Errorf("nothing was added: %w", err)
 		}
+		read = guard.read
 	}
 	store, ingest, err := conn.beginIngest(ctx, c.Table)
 	if err != nil {

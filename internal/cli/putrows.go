@@ -31,6 +31,9 @@ type rowBatch struct {
 	cells         []cellName
 	cellIndex     map[cellName]uint32
 	rows, deletes int
+	// piped is set if any input was no file. keys sums all the rows.
+	piped bool
+	keys  keySum
 	// Each is the key of the first delete that names no partition, or no window.
 	withoutPartition, withoutWindow []byte
 }
@@ -48,6 +51,7 @@ func (b *rowBatch) add(row *rowfile.Row) error {
 		return fmt.Errorf("the key has %d bytes, and the limit is %d", len(row.Key), format.MaxKeyBytes)
 	}
 	b.rows++
+	b.keys.add(row.Key)
 	if row.Delete {
 		if b.appendOnly() {
 			return fmt.Errorf("table %q is append only, and the input deletes the key %q", b.spec.Name, row.Key)
@@ -81,7 +85,7 @@ func (c *putCmd) readRows(ctx context.Context, out *console, batch *rowBatch) er
 		c.Files = []string{"-"}
 	}
 	for _, name := range c.Files {
-		err := readRowFile(ctx, name, out.stdin, options, batch)
+		err := c.readRowFile(ctx, name, out.stdin, options, batch)
 		if err != nil && strings.HasSuffix(name, ".parquet") {
 			return fmt.Errorf("%w\nTable %q is not a Parquet table; make one with \"tamp table create --format parquet\"", err, c.Table)
 		} else if err != nil {
@@ -95,7 +99,7 @@ func (c *putCmd) readRows(ctx context.Context, out *console, batch *rowBatch) er
 	return nil
 }
 
-func readRowFile(ctx context.Context, name string, input io.Reader, options rowfile.Options, batch *rowBatch) error {
+func (c *putCmd) readRowFile(ctx context.Context, name string, input io.Reader, options rowfile.Options, batch *rowBatch) error {
 	if name == "-" {
 		name = "standard input"
 	} else {
@@ -105,6 +109,9 @@ func readRowFile(ctx context.Context, name string, input io.Reader, options rowf
 		}
 		defer file.Close()
 		input = file
+	}
+	if !isRegularFile(input) {
+		batch.piped, options.WholeLines = true, c.Replace != ""
 	}
 	// A read from a terminal or a pipe cannot be cancelled, so Ctrl-C leaves it behind in this goroutine.
 	from, to := io.Pipe()

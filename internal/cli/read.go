@@ -121,6 +121,7 @@ type scanCmd struct {
 	Guard string `placeholder:"FILE" commandLineOnly:"" help:"Note in this file which cells were read, for \"tamp put --replace\"."`
 	connectFlags
 	jsonFlag
+	printed keySum
 }
 
 func (*scanCmd) Help() string {
@@ -154,11 +155,11 @@ var errEnoughRows = errors.New("enough rows")
 
 func (c *scanCmd) Run(ctx context.Context, out *console) error {
 	if c.Guard != "" {
-		if c.Limit != 0 || cmp.Or(c.Key, c.MinKey, c.MaxKey) != "" {
-			return usagef("--guard is for replacing whole cells, so it cannot go with --limit or a filter by key")
-		}
 		if err := removeGuard(c.Guard); err != nil {
 			return err
+		}
+		if c.Limit != 0 || cmp.Or(c.Key, c.MinKey, c.MaxKey) != "" {
+			return usagef("--guard is for replacing whole cells, so it cannot go with --limit or a filter by key")
 		}
 	}
 	return c.stream(ctx, func(conn *connection) error {
@@ -180,7 +181,7 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		if err := c.printRows(ctx, out, newReadAhead(store, snapshot.Runs), snapshot); err != nil || c.Guard == "" {
 			return err
 		}
-		return writeGuard(c.Guard, snapshot, c.cells())
+		return writeGuard(c.Guard, snapshot, c.cells(), &c.printed)
 	})
 }
 
@@ -197,6 +198,9 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 	var rows uint64
 	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
 	err = format.ScanRange(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, keys, func(cell *tampv1.Run, row *format.Row) error {
+		if c.Guard != "" {
+			c.printed.add(row.Key)
+		}
 		return c.count(&rows, printRow(cell, row))
 	})
 	if err = c.scanError(out, snapshot, rows, err); rows == 0 {

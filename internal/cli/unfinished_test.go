@@ -3,7 +3,10 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/cli/rowfile"
@@ -41,6 +44,40 @@ func TestPutRefusesTheOutputOfAScanThatEndedAnywhereButAtItsEnd(t *testing.T) {
 			if err := lines.end(failed); err != nil || out.accepted() == failed || !failed && string(out.got) != want {
 				t.Fatalf("failed is %v, and the output ends %q: %v", failed, out.got[len(out.got)-20:], err)
 			}
+		}
+	}
+}
+
+// A cutFile takes only so many bytes, as on a full disk.
+type cutFile struct {
+	*os.File
+	room int
+}
+
+func (c *cutFile) Write(p []byte) (int, error) {
+	n, err := c.File.Write(p[:min(len(p), c.room)])
+	if c.room -= n; n < len(p) {
+		return n, syscall.ENOSPC
+	}
+	return n, err
+}
+
+func TestPutRefusesADumpThatRanOutOfRoom(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "dump")
+	for _, room := range []int{63, 64, 65, 4096, 4159, 4160, 8192, 12_736, 12_799} {
+		file, err := os.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines := &unfinishedLines{out: &cutFile{file, room}}
+		for i := 0; i < 200 && err == nil; i++ {
+			_, err = fmt.Fprintf(lines, `{"key":"%03d","value":"%s"}`+"\n", i, strings.Repeat("v", 39))
+		}
+		err = lines.end(err != nil)
+		_ = file.Close()
+		got, _ := os.ReadFile(path)
+		if err == nil || (&cutChecker{got}).accepted() {
+			t.Errorf("with room for %d bytes the scan gave %v, and left %d that put accepts", room, err, len(got))
 		}
 	}
 }
