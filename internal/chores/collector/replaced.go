@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -28,8 +29,9 @@ type replaced struct {
 	*collector
 	warned time.Time
 	// The pass over held removals: where it is, and how long it has worked.
-	cursor Cursor
-	busy   time.Duration
+	cursor     Cursor
+	busy       time.Duration
+	soundHeirs map[string]bool
 }
 
 func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
@@ -95,6 +97,22 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	return rest, nil
 }
 
+// checkOutputs returns why each of a round's outputs and heirs that is not known to be sound is not.
+func (r *replaced) checkOutputs(ctx context.Context, store Store, round *Round) (map[string]error, error) {
+	overwriting := round.overwriting()
+	unsound, err := r.checkFiles(ctx, round.Outputs(), func(ctx context.Context, f *tampv1.File) error {
+		// A writer need declare no checksum, and has given up the rows that it replaced.
+		if f.Checksum == nil && overwriting[f] {
+			return compareSize(ctx, store, f)
+		}
+		return compare(ctx, store, f)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unsound, r.checkHeirs(ctx, store, round.Heirs(), unsound)
+}
+
 // carryOut takes a round through its steps. Without a store, every output counts as present.
 func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
 	var undeleted map[string]error
@@ -104,7 +122,7 @@ func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) erro
 			return err
 		}
 		round.Spare(needed)
-		unsound, err := r.checkOutputs(ctx, store, round.Outputs())
+		unsound, err := r.checkOutputs(ctx, store, round)
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,10 @@ import (
 // Checking an output may mean reading it. This many of its bytes take about as long as a deletion.
 const outputBytesPerFile = 256 << 10
 
-// A Round decides the fate of some replaced files. It does no I/O. Its user checks Outputs in the store,
+// Most heirs are those of the removal before, and cost only memory.
+const heirsPerFile = 100
+
+// A Round decides the fate of some replaced files. It does no I/O. Its user checks Outputs and Heirs in the store,
 // deletes what Deletable then returns, and logs what Reports then returns. Any time may pass between the
 // steps, and a round may be abandoned after any of them.
 type Round struct {
@@ -83,6 +86,7 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 	}
 	r.removals = append(r.removals, removal{Removal: rm, table: table})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
+	r.files += len(rm.Heirs()) / heirsPerFile
 }
 
 // Spare keeps each removal that has a file which something still needs.
@@ -109,14 +113,43 @@ func (r *Round) Outputs() []*tampv1.File {
 	return outputs
 }
 
+// Heirs returns, once each, the live files that stand in for outputs that were merged in turn.
+func (r *Round) Heirs() (heirs []*tampv1.File) {
+	seen := map[*tampv1.File]bool{}
+	for i := range r.removals {
+		for _, f := range r.removals[i].Heirs() {
+			if r.removals[i].kept == nil && !seen[f] {
+				seen[f], heirs = true, append(heirs, f)
+			}
+		}
+	}
+	return heirs
+}
+
+// overwriting returns the outputs that replaced cells.
+func (r *Round) overwriting() map[*tampv1.File]bool {
+	files := map[*tampv1.File]bool{}
+	for i := range r.removals {
+		// The removals of one commit share its outputs.
+		if rm := &r.removals[i]; rm.Overwritten() && len(rm.Outputs) > 0 && !files[rm.Outputs[0]] {
+			for _, f := range rm.Outputs {
+				files[f] = true
+			}
+		}
+	}
+	return files
+}
+
 // Deletable returns the paths to delete, given the outputs that were not found sound, by path.
 func (r *Round) Deletable(unsound map[string]error) []string {
 	paths := make([]string, 0, min(r.files, roundFiles))
 	for i := range r.removals {
 		rm := &r.removals[i]
-		for _, output := range rm.Outputs {
-			if err := unsound[output.Path]; err != nil {
-				rm.kept = err
+		for _, files := range [][]*tampv1.File{rm.Heirs(), rm.Outputs} {
+			for _, f := range files {
+				if err := unsound[f.Path]; err != nil {
+					rm.kept = err
+				}
 			}
 		}
 		if rm.kept == nil {

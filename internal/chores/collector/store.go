@@ -29,14 +29,15 @@ const (
 type Store interface {
 	Lister
 	Verify(ctx context.Context, path string, size int64, checksum uint32) error
+	VerifyRecorded(ctx context.Context, path string, size int64) error
 	Delete(ctx context.Context, paths []string) (failed map[string]error)
 	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
 	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
 }
 
-// checkOutputs returns why each output that is not known to be sound is not. It fails only if the store is down, so
+// checkFiles returns why each output that is not known to be sound is not. It fails only if the store is down, so
 // a table whose objects the store refuses to describe holds up no other.
-func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*tampv1.File) (map[string]error, error) {
+func (c *collector) checkFiles(ctx context.Context, outputs []*tampv1.File, compare comparison) (map[string]error, error) {
 	type trouble struct {
 		failures int
 		cause    error
@@ -64,7 +65,7 @@ func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*ta
 			mu.Unlock()
 			fault, answered := known.cause, true
 			if known.failures < maxFailedChecks {
-				answered, fault = checkOutput(ctx, store, output)
+				answered, fault = checkOutput(ctx, output, compare)
 			}
 			if fault == nil {
 				return nil
@@ -86,22 +87,31 @@ func (c *collector) checkOutputs(ctx context.Context, store Store, outputs []*ta
 }
 
 // checkOutput returns why an output is not known to be sound, and whether the store gave an answer.
-func checkOutput(ctx context.Context, store Store, output *tampv1.File) (answered bool, fault error) {
-	switch err := compare(ctx, store, output); {
+func checkOutput(ctx context.Context, output *tampv1.File, compare comparison) (answered bool, fault error) {
+	switch err := compare(ctx, output); {
 	case errors.Is(err, fs.ErrNotExist):
 		return true, fmt.Errorf("the output %s is not in the store", output.Path)
 	case errors.Is(err, s3store.ErrDiffers):
 		return true, fmt.Errorf("the output %s is damaged: %w", output.Path, err)
+	case errors.Is(err, s3store.ErrNoChecksum):
+		return true, fmt.Errorf("the output %s cannot be checked, since its worker declared no checksum, and %w", output.Path, err)
 	default:
 		return err == nil, err
 	}
 }
 
-// compare checks an object against its checksum, or only against its size if its writer declared none.
+// A comparison fails unless an object is in the store as it was committed.
+type comparison func(context.Context, *tampv1.File) error
+
+// compare checks an object against its checksum, or against the store's if its writer declared none.
 func compare(ctx context.Context, store Store, file *tampv1.File) error {
 	if file.Checksum != nil {
 		return store.Verify(ctx, file.Path, int64(file.Bytes), *file.Checksum)
 	}
+	return store.VerifyRecorded(ctx, file.Path, int64(file.Bytes))
+}
+
+func compareSize(ctx context.Context, store Store, file *tampv1.File) error {
 	size, err := store.Stat(ctx, file.Path)
 	if err == nil && uint64(size) != file.Bytes {
 		return fmt.Errorf("%w: it has %d bytes, not %d", s3store.ErrDiffers, size, file.Bytes)

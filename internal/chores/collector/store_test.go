@@ -1,7 +1,15 @@
 package collector
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -33,6 +42,45 @@ func realStore(t testing.TB, objects int) (*s3store.Store, []string) {
 	return store, paths
 }
 
+func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]error, error) {
+	round := &Round{removals: []removal{{Removal: catalog.Removal{Outputs: outputs}}}}
+	return (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), store, round)
+}
+
+func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {
+	config := storetest.Start(t).Store
+	target, err := url.Parse(config.Endpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		switch name := path.Base(r.Request.URL.Path); {
+		case name == "damaged" && r.Request.Method == http.MethodGet:
+			r.Body.Close()
+			r.Body = io.NopCloser(strings.NewReader("abd"))
+		case name == "unsummed":
+			maps.DeleteFunc(r.Header, func(header string, _ []string) bool { return strings.HasPrefix(header, "X-Amz-Checksum") })
+		}
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	store, err := s3store.Open(&tampv1.Store{Endpoint: front.URL, Bucket: config.Bucket}, s3store.WithKeys(storetest.AccessKey, storetest.SecretKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	for name, want := range map[string]error{"sound": nil, "damaged": s3store.ErrDiffers, "unsummed": s3store.ErrNoChecksum} {
+		if err := store.Put(t.Context(), name, strings.NewReader("abc"), 3); err != nil {
+			t.Fatal(err)
+		}
+		if unsound, err := checkWith(t, store, &tampv1.File{Path: name, Bytes: 3}); err != nil || !errors.Is(unsound[name], want) {
+			t.Errorf("the %s output gave %v, %v", name, unsound, err)
+		}
+	}
+}
+
 func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	store, paths := realStore(t, s3store.PageSize+1)
 	listed := func() []string {
@@ -47,7 +95,7 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	}
 
 	outputs := []*tampv1.File{{Path: paths[0], Bytes: 3}, {Path: paths[1], Bytes: 4}, {Path: "tamp/absent", Bytes: 3}}
-	unsound, err := (&collector{env: chores.Machine{}}).checkOutputs(t.Context(), store, outputs)
+	unsound, err := checkWith(t, store, outputs...)
 	if err != nil || len(unsound) != 2 || unsound[paths[0]] != nil {
 		t.Fatal(unsound, err)
 	}

@@ -97,6 +97,10 @@ func (b *bucket) Verify(ctx context.Context, path string, size int64, checksum u
 	return err
 }
 
+func (b *bucket) VerifyRecorded(ctx context.Context, path string, size int64) error {
+	return b.Verify(ctx, path, size, soundChecksum)
+}
+
 func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, err error) {
 	defer b.hook(&b.afterList)
 	err = b.request(func() {

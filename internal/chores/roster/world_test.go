@@ -63,6 +63,10 @@ func (s *store) Verify(ctx context.Context, path string, size int64, _ uint32) e
 	return err
 }
 
+func (s *store) VerifyRecorded(ctx context.Context, path string, size int64) error {
+	return s.Verify(ctx, path, size, 0)
+}
+
 func (s *store) Stat(_ context.Context, path string) (int64, error) {
 	if data, found := s.copyOfDisk()[path]; found {
 		return int64(len(data)), nil

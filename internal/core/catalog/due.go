@@ -21,6 +21,7 @@ type Garbage struct {
 	// The outputs that were last looked up, and their token.
 	outputs     []*tampv1.File
 	outputsFrom Origin
+	lineages    map[Cell]*lineage
 }
 
 // A Removal is the files that one change removed from a table.
@@ -32,8 +33,16 @@ type Removal struct {
 	// The files that replaced them, if those are still live. Paths may go only if these exist.
 	Outputs []*tampv1.File
 
-	imported []string
+	imported    []string
+	heirs       []*tampv1.File
+	overwritten bool
 }
+
+// Heirs returns the live files that may have the rows of outputs that were merged in turn. Paths may go only if these exist too.
+func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
+
+// Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
+func (r *Removal) Overwritten() bool { return r.overwritten }
 
 // Imported returns the objects that Paths leaves out. They become unneeded, and so an operator's to delete, when those go.
 func (r *Removal) Imported() []string { return r.imported }
@@ -156,14 +165,17 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 	// One commit's removals are side by side, and its files may take a long search.
 	if r.By.From != g.outputsFrom {
 		g.outputs, g.outputsFrom = nil, r.By.From
-		g.image.runs.LiveFiles(r.By, func(f *File) {
-			output := &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes}
-			if f.Has(runstore.HasChecksum) {
-				output.Checksum = new(f.Checksum)
-			}
-			g.outputs = append(g.outputs, output)
-		})
+		g.image.runs.LiveFiles(r.By, func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
 	}
-	removal.Outputs = g.outputs
+	removal.Outputs, removal.heirs, removal.overwritten = g.outputs, g.heirsOf(r.By), r.By.In != nil
 	return removal
+}
+
+// describe returns what the collector compares with the store.
+func (g *Garbage) describe(f *File) *tampv1.File {
+	described := &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes}
+	if f.Has(runstore.HasChecksum) {
+		described.Checksum = new(f.Checksum)
+	}
+	return described
 }

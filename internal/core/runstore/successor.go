@@ -90,6 +90,20 @@ func (l *List) LiveFiles(s Successor, visit func(*File)) {
 	}
 }
 
+// Untouched reports whether a job's files are surely all live: they are a whole run, which no merge in parts has changed.
+func (l *List) Untouched(s Successor) bool {
+	run := l.atOrBefore(s.At)
+	if run.Position != s.At.Position || run.Facts().MadeInParts {
+		return false
+	}
+	for f := range run.EachFile() {
+		if f.Origin != s.From {
+			return false
+		}
+	}
+	return true
+}
+
 // atOrBefore returns the newest run of a place's cell that is not after the place, or the zero Run. A file that was
 // committed there and is still live is in that run, since a run moves only whole, into the one before it.
 func (l *List) atOrBefore(at Place) (found Run) {

@@ -94,6 +94,10 @@ func (b bucket) Verify(ctx context.Context, path string, size int64, _ uint32) e
 	return err
 }
 
+func (b bucket) VerifyRecorded(ctx context.Context, path string, size int64) error {
+	return b.Verify(ctx, path, size, 0)
+}
+
 func (b bucket) sizeOf(path string) (size int64, found bool) {
 	if o := b.w.store.objects[path]; o != nil {
 		return int64(o.size()), !b.loss().hidden[path]

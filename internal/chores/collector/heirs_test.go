@@ -1,0 +1,55 @@
+package collector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestInputsStayUntilTheirRowsAreSoundInALiveFile(t *testing.T) {
+	for _, fault := range []string{"missing", "damaged"} {
+		t.Run(fault, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				inputs, first := w.ingest("t", 2), w.merge("t")
+				inputs = append(inputs, w.ingest("t", 1)...)
+				second := w.merge("t")
+				w.with(func() {
+					delete(w.objects, first)
+					if w.damaged = second; fault == "missing" {
+						delete(w.objects, second)
+					}
+				})
+				time.Sleep(time.Minute)
+				w.wantGarbage("t", 4, 4)
+				if fault == "damaged" {
+					inputs = append(inputs, second)
+				}
+				w.wantObjects(inputs...)
+
+				w.put(second)
+				w.with(func() { w.damaged = "" })
+				time.Sleep(time.Minute)
+				w.wantObjects(second)
+			})
+		})
+	}
+}
+
+func TestInputsFollowTheirRowsIntoAnOlderRun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		inputs := w.ingest("t", 3)
+		job := heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: w.info("t").GetId(), Session: 2, Call: 1, Positions: []uint64{2, 3}}}}))
+		w.commit(job, 2, job.prefix+"never-stored")
+		lost := w.merge("t")
+		w.with(func() { delete(w.objects, lost) })
+		time.Sleep(time.Minute)
+		w.wantObjects(inputs...)
+
+		// Rows that are dropped need no copy.
+		w.apply(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: w.info("t").GetId()}}})
+		time.Sleep(time.Minute)
+		w.wantObjects()
+	})
+}
