@@ -73,7 +73,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		finished = finished || len(empty) > 0 || hasRun(state)
 	}
 	if finished && len(empty) > 0 {
-		return nil, conflict("%s is empty, but its cluster was already made; start it with --join %s so that it recovers", addresses[empty[0]], founded)
+		return nil, conflict("%s is empty, but its cluster was already made; %s", addresses[empty[0]], genesis.AdviceForEmptyMember(founded))
 	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
@@ -84,16 +84,15 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 	return genesis, nil
 }
 
-// hasRun reports whether a member's view shows that every member once had the genesis, or that there is data.
-// A shard begins only when all its replicas have the genesis.
+// hasRun reports whether a member's view shows that a shard has begun, which it does only once init has reached every member.
+// An empty node asks the others too, so it refuses even if none of them shows that yet.
 func hasRun(state *tampv1.NodeStatus) bool {
-	everywhere := int(state.GetGenesis().GetReplicas()) == len(state.GetGenesis().GetMembers())
-	return state.GetReady() || slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool {
-		if state.GetGenesis().GetRestoredFrom() != "" {
-			return shard.GetAppliedIndex() > 1 // The backup is the first entry.
-		}
-		return shard.GetTables() > 0 || everywhere && shard.GetAppliedIndex() > 0
-	})
+	var born uint64
+	if state.GetGenesis().GetRestoredFrom() != "" {
+		born = 1 // The backup is the first entry.
+	}
+	return state.GetReady() || state.GetPlacement().GetVersion() > 0 ||
+		slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetAppliedIndex() > born })
 }
 
 func conflict(format string, args ...any) error {

@@ -50,6 +50,9 @@ func (n *Node) saveIdentity(m *member, p *tampv1.Placement) error {
 // identityOf returns what a member's file should hold.
 func (m *member) identityOf(id uint64, p *tampv1.Placement) *wire.Identity {
 	identity := &wire.Identity{Genesis: m.genesis, Id: id, Moves: m.addresses.Moves()}
+	if id == m.id {
+		identity.Founding = m.founding.Load()
+	}
 	if p.GetVersion() > 0 {
 		identity.Placement = p
 	}

@@ -91,7 +91,12 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 	case founding && n.damaged != nil:
 		return fmt.Errorf("%w: its data folder is not empty: %w", ErrConflict, n.damaged)
 	}
-	if !founding && n.hasOnlyReplica(identity) {
+	if founding {
+		identity.Founding = foundingOf(identity)
+		if err := n.checkUnborn(identity); err != nil {
+			return err
+		}
+	} else if n.hasOnlyReplica(identity) {
 		return n.refuseToJoin()
 	}
 	err := n.folder.Adopt(identity, func() error {
@@ -203,6 +208,7 @@ func (n *Node) join() {
 func (n *Node) start(identity *wire.Identity) {
 	genesis := identity.Genesis
 	m := &member{genesis: genesis, id: identity.Id}
+	m.founding.Store(identity.Founding)
 	n.openAddressBook(m, identity)
 	n.cfg.Logger.Info("starting as a member", "name", m.name(m.id), "cluster", fmt.Sprintf("%016x", genesis.ClusterId))
 	for name := range n.cfg.PeerAddresses {
@@ -227,7 +233,11 @@ func (n *Node) start(identity *wire.Identity) {
 	n.member.Store(m)
 	n.wg.Go(func() { n.gossip(m) })
 	n.wg.Go(func() { n.runMachines(m) })
-	n.wg.Go(func() { m.log.runReplicas(identity) })
+	n.wg.Go(func() {
+		if n.meetFounders(m) {
+			m.log.runReplicas(identity)
+		}
+	})
 	n.wg.Go(func() { n.keepReserves(m) })
 	close(n.started)
 }

@@ -127,6 +127,8 @@ type member struct {
 	balancer  *balancerHost
 	log       *logHost
 	replicas  atomic.Pointer[replicaSet]
+	// founding is as in the member file. It changes only with savingIdentity held.
+	founding atomic.Pointer[wire.Founding]
 	// placementChanged is closed and replaced at each change of the placement.
 	placementChanged atomic.Pointer[chan struct{}]
 }

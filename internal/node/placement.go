@@ -186,9 +186,11 @@ func (s membershipService) Gossip(ctx context.Context, theirs *wire.PlacementGos
 
 func (s membershipService) Describe(context.Context, *wire.DescribeRequest) (*wire.NodeDescription, error) {
 	n := s.node
-	return &wire.NodeDescription{
-		ClusterId: n.Genesis().GetClusterId(), Member: n.ID(), Name: n.cfg.Name, Zone: n.cfg.Zone, Level: wire.Level, Process: n.process,
-	}, nil
+	description := &wire.NodeDescription{Name: n.cfg.Name, Zone: n.cfg.Zone, Level: wire.Level, Process: n.process}
+	if m := n.member.Load(); m != nil {
+		description.ClusterId, description.Member, description.Unmet = m.genesis.ClusterId, m.id, m.founding.Load().GetUnmet()
+	}
+	return description, nil
 }
 
 func (s membershipService) Invite(_ context.Context, identity *wire.Identity) (*wire.InviteResponse, error) {

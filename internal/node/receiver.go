@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -105,17 +105,14 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 	return snapshot, func(w io.Writer) error { return logstore.SendSnapshot(w, state) }, err
 }
 
-// Founded relies on a shard starting only after all its members have answered, which they do only after init.
+// Founded relies on a shard starting only after all the founders have answered, which they do only after init.
 func (r receiver) Founded(id uint64) bool {
 	m := r.member.Load()
 	if id > uint64(len(m.genesis.Members)) {
 		return true // It was added later, and waits for no init.
 	}
-	shards := placement.ShardsOf(m.placement(), id)
-	for _, shard := range shards {
-		if h := m.shard(shard); h != nil && h.founded.Load() {
-			return true
-		}
+	if isSpread(m.genesis) {
+		return !slices.Contains(m.founding.Load().GetUnmet(), id)
 	}
-	return len(shards) == 0
+	return slices.ContainsFunc(m.hosted(), func(h *shardHost) bool { return h.founded.Load() }) || m.placement().GetVersion() > 0
 }

@@ -132,6 +132,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		shard := proto.CloneOf(v.status)
 		shard.DiskWaitMs, shard.AgeMs = uint64(m.log.wait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
 		shard.StalledRetentions = h.stalledRetentions.Load()
+		m.describeFounding(shard)
 		if !isSeated(shard) {
 			status.Moving = append(status.Moving, shard)
 			continue

@@ -131,7 +131,9 @@ type NodeDescription struct {
 	// The highest that its release knows.
 	Level uint32 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"`
 	// Random for each process, so that one node is not added under two addresses.
-	Process       uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	// The members that init may not have reached yet.
+	Unmet         []uint64 `protobuf:"varint,7,rep,packed,name=unmet,proto3" json:"unmet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *NodeDescription) GetProcess() uint64 {
 	return 0
 }
 
+func (x *NodeDescription) GetUnmet() []uint64 {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
 type InviteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -244,6 +253,102 @@ func (*InviteResponse) Descriptor() ([]byte, []int) {
 	return file_internal_wire_membership_proto_rawDescGZIP(), []int{3}
 }
 
+type MeetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeetRequest) Reset() {
+	*x = MeetRequest{}
+	mi := &file_internal_wire_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeetRequest) ProtoMessage() {}
+
+func (x *MeetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeetRequest.ProtoReflect.Descriptor instead.
+func (*MeetRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MeetRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *MeetRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *MeetRequest) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type MeetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeetResponse) Reset() {
+	*x = MeetResponse{}
+	mi := &file_internal_wire_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeetResponse) ProtoMessage() {}
+
+func (x *MeetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeetResponse.ProtoReflect.Descriptor instead.
+func (*MeetResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_membership_proto_rawDescGZIP(), []int{5}
+}
+
 var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
@@ -254,7 +359,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
 	"\tplacement\x18\x02 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\"\x11\n" +
-	"\x0fDescribeRequest\"\xa0\x01\n" +
+	"\x0fDescribeRequest\"\xb6\x01\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -262,13 +367,21 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05level\x18\x05 \x01(\rR\x05level\x12\x18\n" +
-	"\aprocess\x18\x06 \x01(\x06R\aprocess\"\x10\n" +
-	"\x0eInviteResponse2\xcc\x01\n" +
+	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05unmet\x18\a \x03(\x04R\x05unmet\"\x10\n" +
+	"\x0eInviteResponse\"P\n" +
+	"\vMeetRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"\x0e\n" +
+	"\fMeetResponse2\x85\x02\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x06Gossip\x12\x1a.tamp.wire.PlacementGossip\x1a\x1a.tamp.wire.PlacementGossip\x12B\n" +
 	"\bDescribe\x12\x1a.tamp.wire.DescribeRequest\x1a\x1a.tamp.wire.NodeDescription\x128\n" +
-	"\x06Invite\x12\x13.tamp.wire.Identity\x1a\x19.tamp.wire.InviteResponseB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x06Invite\x12\x13.tamp.wire.Identity\x1a\x19.tamp.wire.InviteResponse\x127\n" +
+	"\x04Meet\x12\x16.tamp.wire.MeetRequest\x1a\x17.tamp.wire.MeetResponseB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_membership_proto_rawDescOnce sync.Once
@@ -282,25 +395,29 @@ func file_internal_wire_membership_proto_rawDescGZIP() []byte {
 	return file_internal_wire_membership_proto_rawDescData
 }
 
-var file_internal_wire_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_membership_proto_goTypes = []any{
 	(*PlacementGossip)(nil), // 0: tamp.wire.PlacementGossip
 	(*DescribeRequest)(nil), // 1: tamp.wire.DescribeRequest
 	(*NodeDescription)(nil), // 2: tamp.wire.NodeDescription
 	(*InviteResponse)(nil),  // 3: tamp.wire.InviteResponse
-	(*v1.Placement)(nil),    // 4: tamp.v1.Placement
-	(*Identity)(nil),        // 5: tamp.wire.Identity
+	(*MeetRequest)(nil),     // 4: tamp.wire.MeetRequest
+	(*MeetResponse)(nil),    // 5: tamp.wire.MeetResponse
+	(*v1.Placement)(nil),    // 6: tamp.v1.Placement
+	(*Identity)(nil),        // 7: tamp.wire.Identity
 }
 var file_internal_wire_membership_proto_depIdxs = []int32{
-	4, // 0: tamp.wire.PlacementGossip.placement:type_name -> tamp.v1.Placement
+	6, // 0: tamp.wire.PlacementGossip.placement:type_name -> tamp.v1.Placement
 	0, // 1: tamp.wire.Membership.Gossip:input_type -> tamp.wire.PlacementGossip
 	1, // 2: tamp.wire.Membership.Describe:input_type -> tamp.wire.DescribeRequest
-	5, // 3: tamp.wire.Membership.Invite:input_type -> tamp.wire.Identity
-	0, // 4: tamp.wire.Membership.Gossip:output_type -> tamp.wire.PlacementGossip
-	2, // 5: tamp.wire.Membership.Describe:output_type -> tamp.wire.NodeDescription
-	3, // 6: tamp.wire.Membership.Invite:output_type -> tamp.wire.InviteResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	7, // 3: tamp.wire.Membership.Invite:input_type -> tamp.wire.Identity
+	4, // 4: tamp.wire.Membership.Meet:input_type -> tamp.wire.MeetRequest
+	0, // 5: tamp.wire.Membership.Gossip:output_type -> tamp.wire.PlacementGossip
+	2, // 6: tamp.wire.Membership.Describe:output_type -> tamp.wire.NodeDescription
+	3, // 7: tamp.wire.Membership.Invite:output_type -> tamp.wire.InviteResponse
+	5, // 8: tamp.wire.Membership.Meet:output_type -> tamp.wire.MeetResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -318,7 +435,7 @@ func file_internal_wire_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_membership_proto_rawDesc), len(file_internal_wire_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

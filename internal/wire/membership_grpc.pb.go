@@ -22,6 +22,7 @@ const (
 	Membership_Gossip_FullMethodName   = "/tamp.wire.Membership/Gossip"
 	Membership_Describe_FullMethodName = "/tamp.wire.Membership/Describe"
 	Membership_Invite_FullMethodName   = "/tamp.wire.Membership/Invite"
+	Membership_Meet_FullMethodName     = "/tamp.wire.Membership/Meet"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -36,6 +37,8 @@ type MembershipClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*NodeDescription, error)
 	// Makes an empty node a member that the placement already lists. Repeating it changes nothing.
 	Invite(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*InviteResponse, error)
+	// Says that init has reached the caller. The receiver stores that before it answers.
+	Meet(ctx context.Context, in *MeetRequest, opts ...grpc.CallOption) (*MeetResponse, error)
 }
 
 type membershipClient struct {
@@ -76,6 +79,16 @@ func (c *membershipClient) Invite(ctx context.Context, in *Identity, opts ...grp
 	return out, nil
 }
 
+func (c *membershipClient) Meet(ctx context.Context, in *MeetRequest, opts ...grpc.CallOption) (*MeetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MeetResponse)
+	err := c.cc.Invoke(ctx, Membership_Meet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type MembershipServer interface {
 	Describe(context.Context, *DescribeRequest) (*NodeDescription, error)
 	// Makes an empty node a member that the placement already lists. Repeating it changes nothing.
 	Invite(context.Context, *Identity) (*InviteResponse, error)
+	// Says that init has reached the caller. The receiver stores that before it answers.
+	Meet(context.Context, *MeetRequest) (*MeetResponse, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedMembershipServer) Describe(context.Context, *DescribeRequest)
 }
 func (UnimplementedMembershipServer) Invite(context.Context, *Identity) (*InviteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Invite not implemented")
+}
+func (UnimplementedMembershipServer) Meet(context.Context, *MeetRequest) (*MeetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Meet not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -182,6 +200,24 @@ func _Membership_Invite_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_Meet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MeetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).Meet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_Meet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).Meet(ctx, req.(*MeetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Invite",
 			Handler:    _Membership_Invite_Handler,
+		},
+		{
+			MethodName: "Meet",
+			Handler:    _Membership_Meet_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -760,7 +760,9 @@ type Identity struct {
 	// What the folder may hold. A release refuses a folder above its own level.
 	Level uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
 	// The newest that this member knows of. Unset until the first change.
-	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Set from init until every other member has stored that init has reached this one. It starts no replica meanwhile.
+	Founding      *Founding `protobuf:"bytes,200,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,58 @@ func (x *Identity) GetPlacement() *v1.Placement {
 	return nil
 }
 
+func (x *Identity) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+type Founding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that have not yet said that init has reached them.
+	Unmet         []uint64 `protobuf:"varint,1,rep,packed,name=unmet,proto3" json:"unmet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_internal_wire_transport_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_transport_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Founding) GetUnmet() []uint64 {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
 // Says that a member is no longer at its address in the genesis.
 type Move struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +897,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_wire_transport_proto_msgTypes[12]
+	mi := &file_internal_wire_transport_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +909,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_transport_proto_msgTypes[12]
+	mi := &file_internal_wire_transport_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +922,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_wire_transport_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_transport_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetMember() uint64 {
@@ -943,13 +997,16 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
 	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\xb6\x01\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\xe8\x01\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\rR\x05level\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"P\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x120\n" +
+	"\bfounding\x18\xc8\x01 \x01(\v2\x13.tamp.wire.FoundingR\bfounding\" \n" +
+	"\bFounding\x12\x14\n" +
+	"\x05unmet\x18\x01 \x03(\x04R\x05unmet\"P\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -977,7 +1034,7 @@ func file_internal_wire_transport_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_transport_proto_goTypes = []any{
 	(Lane)(0),                   // 0: tamp.wire.Lane
 	(*Greeting)(nil),            // 1: tamp.wire.Greeting
@@ -992,46 +1049,48 @@ var file_internal_wire_transport_proto_goTypes = []any{
 	(*JoinRequest)(nil),         // 10: tamp.wire.JoinRequest
 	(*JoinResponse)(nil),        // 11: tamp.wire.JoinResponse
 	(*Identity)(nil),            // 12: tamp.wire.Identity
-	(*Move)(nil),                // 13: tamp.wire.Move
-	(*Forward)(nil),             // 14: tamp.wire.Forward
-	(*Report)(nil),              // 15: tamp.wire.Report
-	(*Load)(nil),                // 16: tamp.wire.Load
-	(*ReplicaMessage)(nil),      // 17: tamp.wire.ReplicaMessage
-	(*Snapshot)(nil),            // 18: tamp.wire.Snapshot
-	(*v1.Genesis)(nil),          // 19: tamp.v1.Genesis
-	(*v1.Placement)(nil),        // 20: tamp.v1.Placement
+	(*Founding)(nil),            // 13: tamp.wire.Founding
+	(*Move)(nil),                // 14: tamp.wire.Move
+	(*Forward)(nil),             // 15: tamp.wire.Forward
+	(*Report)(nil),              // 16: tamp.wire.Report
+	(*Load)(nil),                // 17: tamp.wire.Load
+	(*ReplicaMessage)(nil),      // 18: tamp.wire.ReplicaMessage
+	(*Snapshot)(nil),            // 19: tamp.wire.Snapshot
+	(*v1.Genesis)(nil),          // 20: tamp.v1.Genesis
+	(*v1.Placement)(nil),        // 21: tamp.v1.Placement
 }
 var file_internal_wire_transport_proto_depIdxs = []int32{
-	13, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
+	14, // 0: tamp.wire.Greeting.move:type_name -> tamp.wire.Move
 	1,  // 1: tamp.wire.Parcel.greeting:type_name -> tamp.wire.Greeting
 	0,  // 2: tamp.wire.Parcel.lane:type_name -> tamp.wire.Lane
 	5,  // 3: tamp.wire.Parcel.shard_messages:type_name -> tamp.wire.ShardMessage
-	14, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
-	15, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
-	16, // 6: tamp.wire.Parcel.loads:type_name -> tamp.wire.Load
-	17, // 7: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
-	13, // 8: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
+	15, // 4: tamp.wire.Parcel.forwards:type_name -> tamp.wire.Forward
+	16, // 5: tamp.wire.Parcel.reports:type_name -> tamp.wire.Report
+	17, // 6: tamp.wire.Parcel.loads:type_name -> tamp.wire.Load
+	18, // 7: tamp.wire.ShardMessage.message:type_name -> tamp.wire.ReplicaMessage
+	14, // 8: tamp.wire.Receipt.moves:type_name -> tamp.wire.Move
 	1,  // 9: tamp.wire.CopySnapshotRequest.greeting:type_name -> tamp.wire.Greeting
-	18, // 10: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
-	19, // 11: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
-	13, // 12: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
-	20, // 13: tamp.wire.JoinResponse.placement:type_name -> tamp.v1.Placement
-	19, // 14: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	13, // 15: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	20, // 16: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
-	4,  // 17: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	7,  // 18: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	10, // 19: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	2,  // 20: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
-	6,  // 21: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	9,  // 22: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	11, // 23: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	3,  // 24: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 10: tamp.wire.Chunk.snapshot:type_name -> tamp.wire.Snapshot
+	20, // 11: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
+	14, // 12: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
+	21, // 13: tamp.wire.JoinResponse.placement:type_name -> tamp.v1.Placement
+	20, // 14: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	14, // 15: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	21, // 16: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
+	13, // 17: tamp.wire.Identity.founding:type_name -> tamp.wire.Founding
+	4,  // 18: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 19: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	10, // 20: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 21: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 22: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	9,  // 23: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 24: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 25: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }
@@ -1048,7 +1107,7 @@ func file_internal_wire_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_transport_proto_rawDesc), len(file_internal_wire_transport_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

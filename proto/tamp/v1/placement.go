@@ -102,3 +102,11 @@ func (s *Seat) IsMoving() bool { return len(s.GetFormer()) > 0 }
 
 // Claimants returns the members that may have the seat's replica. The last is the one that should.
 func (s *Seat) Claimants() []uint64 { return append(slices.Clip(s.Former), s.Holder) }
+
+// AdviceForEmptyMember says what to do about a member that has lost its disk, given the address of another.
+func (g *Genesis) AdviceForEmptyMember(other string) string {
+	if g.GetReplicas() == 1 {
+		return "its shards have no other replica, so restart it with its disk, or restore a backup into empty data folders"
+	}
+	return "start it with --name and --join " + other + " so that it recovers"
+}
