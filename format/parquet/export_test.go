@@ -1,6 +1,12 @@
 package parquet
 
-import "github.com/quarrystone/tamp/format/internal/merging"
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/quarrystone/tamp/format/internal/merging"
+)
 
 // ForgetAudits makes the next job of each schema the first.
 func ForgetAudits() { audits = merging.Sample{} }
@@ -28,4 +34,11 @@ func ShrinkWeights() (restore func()) {
 	before := sizes
 	sizes.groupWeight, sizes.readableWeight = sizes.groupWeight>>10, sizes.readableWeight>>10
 	return func() { sizes = before }
+}
+
+// Sealed gives another writer's file a seal, so that it is read in part.
+func Sealed(file []byte) []byte {
+	at := len(file) - trailerBytes - int(binary.LittleEndian.Uint32(file[len(file)-trailerBytes:]))
+	seal, _ := sealOf(int64(at), bytes.NewReader(nil), bytes.NewReader(file[at:]))
+	return slices.Concat(file[:at], seal, file[at:])
 }

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -22,7 +23,7 @@ import (
 )
 
 // KeyRange returns the keys of the rows whose first sort column is from least to most, both included. Each is written
-// as [Scan] shows it, except that bytes stand for themselves. An end that is empty is open, but leaves out nulls if the
+// as [Scan] shows it. An end that is empty is open, but leaves out nulls if the
 // other end is given.
 func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange, _ error) {
 	c, err := newCodec(table)
@@ -79,6 +80,10 @@ func (c *codec) keyTypeOf(name string) (keyType, error) {
 
 func (t keyType) isInteger() bool { return strings.HasPrefix(t.physical, "INT") }
 
+func (t keyType) isText() bool {
+	return t.annotation == "STRING" || t.annotation == "ENUM" || t.annotation == "JSON"
+}
+
 // floatBits is 0 for a type that is no float.
 func (t keyType) floatBits() int {
 	switch t.physical {
@@ -118,8 +123,14 @@ func (t keyType) parse(text string) ([]byte, error) {
 	case t.annotation == "UUID":
 		value, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
 		return appendEscaped(nil, value), err
-	case !t.isInteger():
+	case t.isText():
 		return appendEscaped(nil, []byte(text)), nil
+	case !t.isInteger():
+		value, err := base64.StdEncoding.DecodeString(text)
+		if err != nil {
+			return nil, errors.New("write it in base64")
+		}
+		return appendEscaped(nil, value), nil
 	case strings.HasPrefix(t.annotation, "UINT"):
 		value, err := strconv.ParseUint(text, 10, 64)
 		return binary.BigEndian.AppendUint64(nil, value), err

@@ -141,7 +141,7 @@ func closeAll(scratches []*worker.Scratch) {
 
 func (o *output) close() { closeAll(append(o.earlier, o.pages)) }
 
-// assemble lays out the open file: its chunks, their filters, their indexes and the footer.
+// assemble lays out the open file: its chunks, their filters, their indexes, the seal and the footer.
 func (o *output) assemble(rows int64) (*pieces, error) {
 	metadata := &fileMetadata{
 		Version: 1, Schema: o.schema.elements, NumRows: rows, KeyValues: o.schema.metadata, CreatedBy: createdBy,
@@ -152,7 +152,11 @@ func (o *output) assemble(rows int64) (*pieces, error) {
 	for _, group := range o.groups {
 		metadata.RowGroups = append(metadata.RowGroups, o.addGroup(file, group))
 	}
-	for _, add := range []func(*pieces, storedGroup, *column.Chunk, *footer.ColumnChunk) error{addFilter, addColumnIndex, addOffsetIndex} {
+	var indexesAt int64
+	for i, add := range []func(*pieces, storedGroup, *column.Chunk, *footer.ColumnChunk) error{addFilter, addColumnIndex, addOffsetIndex} {
+		if i == 1 {
+			indexesAt = file.size
+		}
 		for g, group := range o.groups {
 			for c, chunk := range group.chunks {
 				if err := add(file, group, chunk, &metadata.RowGroups[g].Columns[c]); err != nil {
@@ -162,7 +166,13 @@ func (o *output) assemble(rows int64) (*pieces, error) {
 		}
 	}
 	encoded, err := column.Marshal(metadata)
-	file.addBytes(append(binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))), magic...))
+	if err != nil {
+		return nil, err
+	}
+	end := append(binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))), magic...)
+	seal, err := sealOf(indexesAt, io.NewSectionReader(file, indexesAt, file.size-indexesAt), bytes.NewReader(end))
+	file.addBytes(seal)
+	file.addBytes(end)
 	return file, err
 }
 

@@ -131,7 +131,9 @@ func TestASeekFindsWhatAScanOfEverythingFinds(t *testing.T) {
 		}
 		slices.SortFunc(rows, sampleOrders[name])
 		tb := newTable(name)
-		tb.mustIngest(t, fileWith(t, rows, pq.MaxRowsPerRowGroup(130), pq.PageBufferSize(50)))
+		// Only a file that is sealed, and not small, is read in part.
+		padding := pq.KeyValueMetadata("padding", strings.Repeat(" ", 70_000))
+		tb.mustIngest(t, parquet.Sealed(fileWith(t, rows, pq.MaxRowsPerRowGroup(130), pq.PageBufferSize(50), padding)))
 		keysOf := func(keys format.KeyRange) (found [][]byte) {
 			err := format.ScanRange(context.Background(), tb.store, parquet.Format, tb.spec, tb.runs, keys, func(_ *tampv1.Run, row *format.Row) error {
 				found = append(found, slices.Concat(row.Key, row.Value))
@@ -185,6 +187,7 @@ func TestKeysAreReadAsScanShowsThem(t *testing.T) {
 		fileOf(t, keyed[bool]{true}), fileOf(t, keyed[int32]{-5}), fileOf(t, keyed[uint64]{1 << 63}), fileOf(t, keyed[float32]{-0.1}),
 		fileOf(t, keyed[float64]{math.NaN()}), fileOf(t, keyed[string]{"é"}), fileOf(t, decimals{-150}), fileOf(t, wideDecimals{[9]byte{0xff, 1}}),
 		fileOf(t, days{-400}), fileOf(t, instants{-1_500}), fileOf(t, ids{[16]byte{0, 0xab}}),
+		fileOf(t, keyed[[]byte]{[]byte{1, 0xff, 0}}), fileOf(t, keyed[[3]byte]{[3]byte{'a', 'b', 'c'}}),
 	} {
 		tb := newTable("k")
 		tb.mustIngest(t, file)

@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -99,8 +100,10 @@ func (t keyType) appendText(text, value []byte) []byte {
 		return append(text, decimalText(unscaled, scale)...)
 	case t.annotation == "UUID" && len(value) == 16:
 		return append(text, uuidText(value)...)
-	case !t.isInteger():
+	case t.isText():
 		return append(text, value...)
+	case !t.isInteger():
+		return base64.StdEncoding.AppendEncode(text, value)
 	case strings.HasPrefix(t.annotation, "UINT"):
 		return strconv.AppendUint(text, binary.BigEndian.Uint64(value), 10)
 	}

@@ -5,7 +5,8 @@ from ._client import Client
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._flush import Append, Appended, FlushError
 from ._follow import Follower
-from ._snapshot import File, Snapshot
+from ._opening import File
+from ._snapshot import Snapshot
 
 __all__ = [
     "Append",

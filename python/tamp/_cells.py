@@ -1,5 +1,6 @@
 """Divides an append's rows among cells."""
 
+import contextlib
 import datetime as dt
 import operator
 from collections.abc import Iterator, Sequence
@@ -36,6 +37,8 @@ def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[
     """Yields each cell that has rows, with its rows in the order in which they were given."""
     if not rows.num_rows:
         return
+    if isinstance(partition, str):
+        text("partition", partition)
     if isinstance(partition, str) and _is_one(window):
         yield partition, _one_window(window), rows
         return
@@ -61,16 +64,26 @@ def _is_one(window: Any) -> bool:
 
 
 def _one_window(window: Any) -> int:
-    try:
-        return operator.index(window)
-    except TypeError:
-        raise BadDataError(f"the window is {window!r}, and must be a whole number such as Unix seconds") from None
+    return whole_number("window", window, range(-(1 << 63), 1 << 63))
+
+
+def whole_number(what: str, value: Any, allowed: range) -> int:
+    with contextlib.suppress(TypeError):
+        if (number := operator.index(value)) in allowed:
+            return number
+    raise BadDataError(f"the {what} is {value!r}, and must be a whole number from {allowed[0]} to {allowed[-1]}")
+
+
+def text(what: str, value: Any) -> str:
+    if not isinstance(value, str) or any("\ud800" <= character <= "\udfff" for character in value):
+        raise BadDataError(f"the {what} is {value!r}, and must be text that UTF-8 can hold")
+    return value
 
 
 def _column(what: str, values: Any, count: int, kind: pa.DataType) -> pa.ChunkedArray:
     try:
         column = values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([pa.array(values)])
-    except (pa.ArrowException, TypeError) as error:
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
         raise BadDataError(f"give one {what}, or one for each row: {error}") from error
     found = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     is_text = found in (pa.string(), pa.large_string(), pa.string_view())

@@ -18,7 +18,7 @@ from ._listing import Selection, columns_of_files, table_path
 from ._marks import has_categories_in_data
 from ._nodes import LOCAL_CLUSTER, Message, Nodes
 from ._options import Options
-from ._rows import as_table, fit_nulls
+from ._rows import fit_nulls
 from ._run import Part, SortedRows, sort_types
 from ._snapshot import Snapshot
 from ._store import Stores, checksum
@@ -168,15 +168,23 @@ class Client:
         """
         if read._read is None:
             raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of a backup")
+        asked = read._read["cells"]
         if partition is None:
-            partition = _shared("partition", {file.partition for file in read.files}, "", len(rows))
+            partition = _shared(
+                "partition", {file.partition for file in read.files}, asked.get("partition", ""), len(rows)
+            )
         if window is None:
-            window = _shared("window", {file.window for file in read.files}, 0, len(rows))
+            # With no files to go by, window 0 will do only if no range was asked for.
+            ends = {asked.get("min_window"), asked.get("max_window")}
+            found = {file.window for file in read.files} or ends - {None}
+            if len(ends) > 1 and not read.files and len(rows):
+                raise ValueError("the snapshot is of several windows, so say which window the new rows go to")
+            window = _shared("window", found, 0, len(rows))
         cell = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
         return self._commit(dataclasses.replace(cell, _replaces=read._read))
 
     def _commit(self, append: Append) -> Appended:
-        [outcome] = flush(self._nodes, self._write, [dataclasses.replace(append, rows=as_table(append.rows))])
+        [outcome] = flush(self._nodes, self._write, [append])
         if isinstance(outcome, Error):
             raise outcome
         return outcome
@@ -186,7 +194,7 @@ class Client:
 
         It is no transaction: one append that fails holds up no other. A FlushError then has each one's outcome.
         """
-        parts = [dataclasses.replace(append, rows=as_table(append.rows)) for append in appends]
+        parts = list(appends)
         numbered = [(part.table, part.producer) for part in parts if part.producer]
         if len(set(numbered)) < len(numbered):
             raise ValueError("a flush commits in any order, so give each producer one append for each table")
@@ -219,7 +227,7 @@ class Client:
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
                 self._declare(spec["name"], own)
-        except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, pa.ArrowCapacityError) as error:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
         except NoVerdictError as error:
             raise Error(f"nothing was added: {error}") from None

@@ -15,6 +15,11 @@ Columns = dict[str, str]
 # The type of a column that has had only nulls. It gives way to the first real type that a writer brings.
 UNTYPED = "INT32/NULL"
 
+# pyarrow adds columns of these names to every dataset, and cannot scan one that has its own.
+RESERVED_NAMES = ("__filename", "__fragment_index", "__batch_index", "__last_in_fragment")
+# In Parquet's levels, of which a list or a map takes two.
+_MAX_DEPTH = 100
+
 _UNITS = {"MILLIS": "ms", "MICROS": "us", "NANOS": "ns"}
 _JSON_UNITS = {"milliseconds": "MILLIS", "microseconds": "MICROS", "nanoseconds": "NANOS"}
 # By annotation, and for a leaf with none of these by physical type.
@@ -36,15 +41,38 @@ _ARROW_TYPES = {
 
 def columns_of(schema: pa.Schema) -> Columns:
     """Returns the type text of each column, as pyarrow would store it."""
-    for name in schema.names:
-        if len(schema.get_all_field_indices(name)) > 1:
-            raise BadDataError(f"two columns are named {name!r}; rename one")
+    for field in schema:
+        if len(schema.get_all_field_indices(field.name)) > 1:
+            raise BadDataError(f"two columns are named {field.name!r}; rename one")
+        if field.name in RESERVED_NAMES:
+            raise BadDataError(f"pyarrow cannot query a table that has a column named {field.name!r}; rename it")
+        _check_nesting(field.name, field.type, 1)
     empty = pa.BufferOutputStream()
     try:
         pq.ParquetWriter(empty, schema).close()
     except pa.ArrowException as error:
         raise BadDataError(f"Parquet cannot store the schema: {error}") from error
     return _columns(schema, pq.read_metadata(pa.BufferReader(empty.getvalue())).schema)
+
+
+def _check_nesting(column: str, kind: pa.DataType, depth: int) -> None:
+    kind = plain(kind)
+    if depth > _MAX_DEPTH:
+        raise BadDataError(f"column {column!r} is nested over {_MAX_DEPTH} levels deep, of which each list takes two")
+    if pa.types.is_fixed_size_list(kind) and not kind.list_size:
+        raise BadDataError(f"column {column!r} has a list of fixed size 0, which cannot be read back")
+    members = [kind.field(i) for i in range(kind.num_fields)]
+    if len({member.name for member in members}) < len(members):
+        raise BadDataError(f"column {column!r} has a struct with two fields of one name; rename one")
+    for member in members:
+        _check_nesting(column, member.type, depth + (1 if pa.types.is_struct(kind) or pa.types.is_map(kind) else 2))
+
+
+def plain(kind: pa.DataType) -> pa.DataType:
+    """Returns what an extension or a dictionary stores."""
+    if isinstance(kind, pa.BaseExtensionType):
+        kind = kind.storage_type
+    return kind.value_type if pa.types.is_dictionary(kind) else kind
 
 
 def columns_in(footer: pq.FileMetaData) -> Columns:
@@ -58,11 +86,7 @@ def _columns(schema: pa.Schema, stored: pq.ParquetSchema) -> Columns:
 
 
 def _text(field: pa.Field, leaves: Iterator[pq.ColumnSchema]) -> str:
-    kind = field.type
-    if isinstance(kind, pa.BaseExtensionType):
-        kind = kind.storage_type
-    if pa.types.is_dictionary(kind):
-        kind = kind.value_type
+    kind = plain(field.type)
     if pa.types.is_map(kind):
         text = f"MAP<{_text(kind.key_field, leaves)}, {_text(kind.item_field, leaves)}>"
     elif pa.types.is_struct(kind):
@@ -134,6 +158,24 @@ def _check_new_names(declared: Columns, admitted: Columns) -> None:
 def holds(kind: pa.DataType, test: Callable[[pa.DataType], bool]) -> bool:
     """Reports whether a type, or any type inside it, passes a test."""
     return bool(test(kind)) or any(holds(kind.field(i).type, test) for i in range(kind.num_fields))
+
+
+def is_view(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_string_view(kind) or pa.types.is_binary_view(kind))
+
+
+def retyped(field: pa.Field, change: Callable[[pa.DataType], pa.DataType]) -> pa.Field:
+    """Changes a field's type, and each type inside it."""
+    kind = field.type
+    if pa.types.is_map(kind):
+        kind = pa.map_(retyped(kind.key_field, change), retyped(kind.item_field, change), kind.keys_sorted)
+    elif pa.types.is_struct(kind):
+        kind = pa.struct(retyped(member, change) for member in kind)
+    elif pa.types.is_large_list(kind):
+        kind = pa.large_list(retyped(kind.value_field, change))
+    elif pa.types.is_list(kind) or pa.types.is_fixed_size_list(kind):
+        kind = pa.list_(retyped(kind.value_field, change), getattr(kind, "list_size", -1))
+    return field.with_type(change(kind))
 
 
 def schema_of(columns: Mapping[str, str]) -> pa.Schema:

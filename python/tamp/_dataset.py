@@ -1,59 +1,85 @@
 """A pyarrow dataset of a snapshot's files, whose filters lose no rows."""
 
+import functools
 import itertools
+import os
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 
-from ._columns import holds
+from ._columns import RESERVED_NAMES, holds, plain
+from ._errors import Error
 from ._newest import without_overwritten
+from ._opening import File, Opener
 from ._options import Options
+from ._run import sort_types
 from ._seek import LEAST_BYTES, narrowed
 
-_FILES_AT_ONCE = 8
+_FILES_AT_ONCE = 16
 
 
 def files_dataset(
-    cells: Iterable[Sequence[Sequence[tuple[str, int]]]],
+    cells: Iterable[Sequence[Sequence[File]]],
     options: Options,
     schema: pa.Schema,
-    filesystem: "pa.fs.FileSystem",
+    opener: Opener,
     keys: ds.Expression | None,
+    *,
+    for_view: bool,
 ) -> ds.Dataset:
-    """Takes each cell's runs, oldest first, with each file's path and size. keys chooses a range of the sort order."""
+    """Takes each cell's runs, oldest first. keys chooses a range of the sort order."""
+    if reserved := set(RESERVED_NAMES) & set(schema.names):
+        raise Error(
+            f"pyarrow cannot query a table that has a column named {min(reserved)!r}. Read each of the snapshot's files "
+            "with pyarrow.parquet.ParquetFile, and append its rows to a new table, with another name for that column"
+        )
     parquet = ds.ParquetFileFormat(
         ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
         ds.ParquetFragmentScanOptions(page_checksum_verification=True),
     )
+    key_types = (
+        {} if keys is None else dict(zip(options.sort_by, sort_types(options.columns, options.sort_by), strict=True))
+    )
+    # Keys are compared in the types that the files store. pyarrow cannot compare an extension's.
+    compared = pa.schema(f.with_type(plain(key_types[f.name])) if f.name in key_types else f for f in schema)
+    untyped = any(isinstance(kind, pa.BaseExtensionType) for kind in key_types.values())
     # Bounds that leave NaNs out cannot say where a range of floats ends.
-    seeks = keys is not None and not any(pa.types.is_floating(schema.field(name).type) for name in options.sort_by)
+    seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
-    def parts_of(path: str, size: int) -> list[ds.ParquetFileFragment]:
-        file = parquet.make_fragment(path, filesystem, file_size=size)
-        return narrowed(file, options.sort_by[0], keys, schema) if seeks and size >= LEAST_BYTES else [file]
+    def parts_of(file: File) -> list[ds.ParquetFileFragment]:
+        whole = opener.open(file, parquet, untyped=untyped)
+        return narrowed(whole, options.sort_by[0], keys, compared) if seeks and file.bytes >= LEAST_BYTES else [whole]
 
     cells = list(cells)
-    files = [file for cell in cells for run in cell for file in run]
     with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
-        parts = iter(list((pool.map if seeks else map)(lambda file: parts_of(*file), files)))
+        parts = iter(list(pool.map(parts_of, [file for cell in cells for run in cell for file in run])))
     fragments: list[ds.Fragment] = []
     for cell in cells:
         runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
-    dataset = _Dataset(fragments, schema, parquet, filesystem)
-    return dataset if keys is None else dataset.filter(keys)
+    dataset = (_Files if for_view else _GuardedFiles)(fragments, compared, parquet, opener.filesystem)
+    dataset.process = os.getpid()
+    if keys is None:
+        return dataset
+    if compared == schema:
+        return dataset.filter(keys)
+    return dataset.in_memory(dataset.to_table(filter=keys).cast(schema))
 
 
-class _Dataset(ds.FileSystemDataset):  # type: ignore[misc]
+class _Files(ds.FileSystemDataset):  # type: ignore[misc]
     """Applies a filter on floats to the rows themselves.
 
     pyarrow skips row groups by their minimum and maximum, which most writers compute without the NaNs.
     Every method of a dataset that takes a filter comes through these two.
     """
+
+    # The one whose connections its filesystem has.
+    process: int
+    in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
 
     def scanner(
         self,
@@ -61,27 +87,77 @@ class _Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         filter: ds.Expression | None = None,
         **options: Any,
     ) -> ds.Scanner:
+        if self.process != os.getpid():
+            raise Error("a dataset cannot be read across a fork. Call the snapshot's dataset() in this process")
         if not self._names_floats(filter):
             return super().scanner(columns=columns, filter=filter, **options)
         if columns is None:
             needed = self.schema.names
         else:
             outputs = columns.values() if isinstance(columns, Mapping) else columns
-            needed = [field.name for field in self._fields_in(filter, *outputs)]
+            needed = [field.name for field in _fields_in(self.schema, filter, *outputs)]
         rows = super().scanner(columns=needed, **options).to_reader()
         return ds.Scanner.from_batches(rows, columns=columns, filter=filter)
 
     def filter(self, expression: ds.Expression) -> ds.Dataset:
         if self._names_floats(expression):
-            return ds.InMemoryDataset(self.to_table(filter=expression))
-        return super().filter(expression)
+            return self.in_memory(self.to_table(filter=expression))
+        filtered = super().filter(expression)
+        filtered.process = self.process
+        return filtered
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """pyarrow's own would leave out this class."""
+        return _unpickled, (type(self), super().__reduce__()[1])
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
-        fields = [] if expression is None else self._fields_in(expression)
+        fields = [] if expression is None else _fields_in(self.schema, expression)
         return any(holds(field.type, pa.types.is_floating) for field in fields)
 
-    def _fields_in(self, *expressions: ds.Expression | str) -> list[pa.Field]:
-        """pyarrow shows an expression only as text, so this may find more fields than are used, but never fewer."""
-        text = " ".join(map(str, expressions))
-        by_position = "FieldPath(" in text
-        return [f for f in self.schema if by_position or re.search(rf"(?<!\w){re.escape(f.name)}(?!\w)", text)]
+
+def _unpickled(kind: type[_Files], arguments: tuple[Any, ...]) -> ds.Dataset:
+    dataset = kind(*arguments)
+    dataset.process = os.getpid()
+    return dataset
+
+
+def _fields_in(schema: pa.Schema, *expressions: ds.Expression | str) -> list[pa.Field]:
+    """pyarrow shows an expression only as text, so this may find more fields than are used, but never fewer."""
+    text = " ".join(map(str, expressions))
+    by_position = "FieldPath(" in text
+    return [f for f in schema if by_position or re.search(rf"(?<!\w){re.escape(f.name)}(?!\w)", text)]
+
+
+class _RefusingDuckDB:
+    """Stands for a dataset's scanner method, and refuses the filters that DuckDB means otherwise than pyarrow does.
+
+    DuckDB does not apply again a filter that it hands over. It takes the method from the class, and others from the dataset.
+    """
+
+    def __init__(self, scanner: Callable[..., ds.Scanner]) -> None:
+        self._scanner = scanner
+
+    def __get__(self, dataset: ds.Dataset | None, owner: type) -> Callable[..., ds.Scanner]:
+        return self._for_duckdb if dataset is None else functools.partial(self._scanner, dataset)
+
+    def _for_duckdb(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
+        for field in () if options.get("filter") is None else _fields_in(dataset.schema, options["filter"]):
+            if holds(field.type, _compares_otherwise):
+                raise Error(
+                    f"DuckDB would lose rows by having pyarrow filter column {field.name!r}. "
+                    "Query the snapshot's duckdb() in place of its dataset()"
+                )
+        return self._scanner(dataset, *arguments, **options)
+
+
+def _compares_otherwise(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(kind) or getattr(kind, "unit", "us") != "us")
+
+
+class _GuardedRows(ds.InMemoryDataset):  # type: ignore[misc]
+    scanner = _RefusingDuckDB(ds.InMemoryDataset.scanner)
+
+
+class _GuardedFiles(_Files):
+    scanner = _RefusingDuckDB(_Files.scanner)
+    in_memory = _GuardedRows

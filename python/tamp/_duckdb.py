@@ -5,42 +5,48 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 import pyarrow.dataset as ds
 
+from ._columns import retyped
+
 if TYPE_CHECKING:
     import duckdb
 
 
 def duckdb_schema(schema: pa.Schema) -> pa.Schema:
     """One column of a type that DuckDB lacks would fail every query, so it is read as a type that holds its values."""
-    return pa.schema(_readable(field) for field in schema)
+    return pa.schema(retyped(field, _readable) for field in schema)
 
 
-def _readable(field: pa.Field) -> pa.Field:
-    kind = field.type
+def _readable(kind: pa.DataType) -> pa.DataType:
     if kind == pa.float16():
-        kind = pa.float32()
-    elif pa.types.is_decimal256(kind):
-        kind = pa.string()
-    elif pa.types.is_map(kind):
-        kind = pa.map_(_readable(kind.key_field), _readable(kind.item_field))
-    elif pa.types.is_struct(kind):
-        kind = pa.struct(_readable(member) for member in kind)
-    elif kind.num_fields:
-        kind = pa.list_(_readable(kind.value_field), getattr(kind, "list_size", -1))
-    return field.with_type(kind)
+        return pa.float32()
+    if pa.types.is_decimal256(kind):
+        return pa.string()
+    # DuckDB's intervals, and its timestamps that have a zone, count microseconds.
+    if pa.types.is_timestamp(kind) and kind.unit == "ns":
+        return pa.timestamp("ns")
+    return pa.int64() if kind == pa.duration("ns") else kind
 
 
-def duckdb_relation(connection: "duckdb.DuckDBPyConnection", dataset: ds.Dataset) -> "duckdb.DuckDBPyRelation":
-    """DuckDB hands filters on bare columns to pyarrow, and applies those on expressions itself."""
-    relation = connection.from_arrow(dataset)
-    if not dataset.schema.names:
-        return relation
+def add_view(connection: "duckdb.DuckDBPyConnection", table: str, dataset: ds.Dataset) -> None:
+    """DuckDB hands filters on bare columns to pyarrow, and applies those on expressions itself.
+
+    The view is made in SQL. A relation holds its connection, so a connection that held one would never be freed.
+    """
     columns = []
     # Of two names that differ only in case, DuckDB has changed the later one.
-    for field, known_as in zip(dataset.schema, relation.columns, strict=True):
-        name = '"' + known_as.replace('"', '""') + '"'
+    for field, known_as in zip(dataset.schema, connection.from_arrow(dataset).columns, strict=True):
+        name = _quoted(known_as)
         bare = known_as == field.name and _filters_alike(field.type)
         columns.append(name if bare else f"struct_pack(v := {name}).v AS {name}")
-    return relation.project(", ".join(columns))
+    files = f"files of {table}"
+    connection.register(files, dataset)
+    connection.execute(
+        f"CREATE OR REPLACE TEMP VIEW {_quoted(table)} AS SELECT {', '.join(columns)} FROM {_quoted(files)}"
+    )
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
 
 
 def _filters_alike(kind: pa.DataType) -> bool:

@@ -5,15 +5,16 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, replace
 from typing import TypeVar
 
 import pyarrow as pa
 
-from ._cells import Partitions, Windows
+from ._cells import Partitions, Windows, text, whole_number
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
+from ._rows import as_table
 
 _MAX_LEASES = 3
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
@@ -80,7 +81,7 @@ class _Part:
 
 def flush(nodes: Nodes, write: Writer, appends: Sequence[Append]) -> list[Appended | Error]:
     """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
-    parts = [_Part(append) for append in appends]
+    parts = list(map(_checked, appends))
     patient_until = time.monotonic() + nodes.timeout
     while pending := [part for part in parts if part.outcome is None]:
         pause = 0.0
@@ -92,6 +93,16 @@ def flush(nodes: Nodes, write: Writer, appends: Sequence[Append]) -> list[Append
                     _commit(nodes, _upload(write, leased), held)
         time.sleep(pause)
     return [part.outcome for part in parts if part.outcome]
+
+
+def _checked(append: Append) -> _Part:
+    """The parts share requests, so one that a node could not parse would take the others with it."""
+    try:
+        sequence = whole_number("sequence", append.sequence, range(1 << 64))
+        table, producer = text("table's name", append.table), text("producer", append.producer)
+        return _Part(replace(append, table=table, producer=producer, sequence=sequence, rows=as_table(append.rows)))
+    except BadDataError as error:
+        return _Part(append, error)
 
 
 def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:

@@ -12,8 +12,9 @@ from ._columns import Columns, admit, columns_in
 from ._errors import BadDataError, Error
 from ._keys import Key, KeyRange
 from ._nodes import Message
+from ._opening import File
 from ._options import Options
-from ._snapshot import File, Hold, Snapshot
+from ._snapshot import Hold, Snapshot
 from ._store import Store
 
 
@@ -68,7 +69,7 @@ class Selection:
 
 def _file_of(file: Message, run: Message, store: Store) -> File:
     path, sizes = f"{store.bucket}/{file['path']}", (int(file["bytes"]), int(file["rows"]))
-    return File(path, *sizes, run["partition"], int(run["window"]), int(run["position"]))
+    return File(path, *sizes, run["partition"], int(run["window"]), int(run["position"]), file.get("checksum"))
 
 
 def columns_of_files(files: Sequence[File], store: Store) -> Columns:

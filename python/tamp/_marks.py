@@ -11,7 +11,7 @@ from ._errors import BadDataError
 
 _MAX_MARK_LENGTH = 120
 _SPARK = b"org.apache.spark."
-_TEXTS = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
+TEXTS = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 
 # A column or a part of one: its path, its field, and its values in each chunk.
 Part = tuple[str, pa.Field, Sequence[pa.Array]]
@@ -82,7 +82,7 @@ def _enum_values(field: pa.Field) -> bytes:
 
 
 def _is_ordered(field: pa.Field) -> bool:
-    return bool(pa.types.is_dictionary(field.type) and field.type.ordered and field.type.value_type in _TEXTS)
+    return bool(pa.types.is_dictionary(field.type) and field.type.ordered and field.type.value_type in TEXTS)
 
 
 def _categories_mark(path: str, field: pa.Field, chunks: Sequence[pa.Array]) -> bytes:
@@ -93,6 +93,8 @@ def _categories_mark(path: str, field: pa.Field, chunks: Sequence[pa.Array]) -> 
     if any(not chunk.dictionary.equals(chunks[0].dictionary) for chunk in chunks):
         raise BadDataError(f"the chunks of column {path!r} have different ordered categories; give them the same")
     categories = chunks[0].dictionary.cast(pa.large_binary()).to_pylist() if chunks else []
+    if len(set(categories) - {None}) < len(categories):
+        raise BadDataError(f"the ordered categories of column {path!r} have a null, or a value twice; give each once")
     return b"ordered " + b"".join(b"%d;%s" % (len(category), category) for category in categories)
 
 

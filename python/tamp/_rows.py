@@ -10,22 +10,49 @@ from ._errors import BadDataError
 
 
 def as_table(rows: Any) -> pa.Table:
+    try:
+        return _with_index(rows)
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        raise BadDataError(f"the rows cannot be made an Arrow table: {error}") from error
+
+
+def _with_index(rows: Any) -> pa.Table:
     """pandas holds an evenly spaced index as a range, which Arrow would keep only as metadata."""
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(rows, pandas.DataFrame):
+        if all(name is None for name in rows.index.names):
+            return pa.Table.from_pandas(rows)
         # An index that repeats a column, as set_index(drop=False) makes, needs no second copy.
-        named = any(name is not None and name not in rows.columns for name in rows.index.names)
-        unnamed = all(name is None for name in rows.index.names)
-        return pa.Table.from_pandas(rows, preserve_index=True if named else None if unnamed else False)
+        repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
+        return pa.Table.from_pandas(rows, preserve_index=not all(repeats))
     table = rows if isinstance(rows, pa.Table) else pa.table(rows)
     for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
         # The range cannot be made a column here, since the table may have been filtered or sorted since.
-        if isinstance(index, dict) and index["name"] is not None and index["name"] not in table.column_names:
+        if isinstance(index, dict) and index["name"] is not None and not _is_among(table, index):
             raise BadDataError(
                 f"the index {index['name']!r} is only in the table's pandas metadata, and would be lost; "
                 "append the DataFrame itself, or convert it with preserve_index=True"
             )
     return table
+
+
+def _is_among(table: pa.Table, index: dict[str, Any]) -> bool:
+    """Reports whether a column of a range's name can have come from it."""
+    if index["name"] not in table.column_names:
+        return False
+    values = range(index["start"], index["stop"], index["step"])
+    return all(isinstance(value, int) and value in values for value in table[index["name"]].to_pylist())
+
+
+def _repeats_column(frame: Any, level: int) -> bool:
+    name = frame.index.names[level]
+    if name is None or name not in frame.columns:
+        return False
+    if not frame.index.get_level_values(level).to_series(index=frame.index).equals(frame[name]):
+        raise BadDataError(
+            f"the index {name!r} has other values than the column of that name; rename or drop one of them"
+        )
+    return True
 
 
 def fit_nulls(rows: pa.Table, declared: Columns) -> pa.Table:

@@ -5,18 +5,24 @@ import math
 import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._columns import UNTYPED, Columns, holds, schema_of
+from ._columns import UNTYPED, Columns, holds, is_view, plain, retyped, schema_of
 from ._errors import BadDataError
+from ._marks import TEXTS, parts_of
 from ._options import Options
+from ._seal import sealed
 
 _MAX_KEY_BYTES = 4096
 _ROW_GROUP_BYTES = 32 << 20
+_ROW_GROUP_ROWS = 1 << 20
+# A merge reads no larger page.
+_MAX_CHUNK_BYTES = 1 << 30
 _SAMPLE_ROWS = 10_000
 _SIGN = 1 << 63
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
@@ -80,7 +86,7 @@ class SortedRows:
         rows = without_views(rows)
         # A column with no type is left out, and so reads as null whatever type it gets later.
         untyped = [name for name, text in columns.items() if text == UNTYPED]
-        self._rows = rows.drop_columns(untyped).take(self._order)
+        self._rows = _without_null_vectors(rows.drop_columns(untyped).take(self._order), options)
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
@@ -88,11 +94,12 @@ class SortedRows:
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
-        step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, self._rows.nbytes))
+        step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, _decoded_bytes(self._rows)))
         bounded = _leaves_with_true_bounds(self._rows)
         end = 0
         while end < count:
             start, sink = end, pa.BufferOutputStream()
+            footers: list[pq.FileMetaData] = []
             with pq.ParquetWriter(
                 sink,
                 self._rows.schema,
@@ -100,21 +107,66 @@ class SortedRows:
                 write_page_checksum=True,
                 write_page_index=True,
                 write_statistics=bounded,
+                metadata_collector=footers,
             ) as writer:
                 while end == start or (end < count and sink.tell() < target_bytes):
                     group, end = end, min(end + step, count)
                     # The files of a run must not share a key.
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
-                    writer.write_table(self._rows.slice(group, end - group))
-            yield Part(sink.getvalue(), end - start, self._key(start), self._key(end - 1))
+                    # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
+                    writer.write_table(self._rows.slice(group, end - group), min(2 * step, _ROW_GROUP_ROWS))
+            _check_chunks(footers[0])
+            yield Part(sealed(sink.getvalue(), footers[0]), end - start, self._key(start), self._key(end - 1))
 
 
 def without_views(rows: pa.Table) -> pa.Table:
     """Arrow cannot reorder views."""
-    if not any(map(_is_view, rows.schema)):
-        return rows
-    fields = [field.with_type(_WITHOUT_VIEWS[field.type]) if _is_view(field) else field for field in rows.schema]
-    return rows.cast(pa.schema(fields, rows.schema.metadata))
+    fields = [retyped(field, _without_view) if holds(field.type, is_view) else field for field in rows.schema]
+    return rows if fields == list(rows.schema) else rows.cast(pa.schema(fields, rows.schema.metadata))
+
+
+def _without_null_vectors(rows: pa.Table, options: Options) -> pa.Table:
+    """pyarrow cannot read back a null in a list of fixed size, so such a column is stored in lists of any size."""
+    for i, field in enumerate(rows.schema):
+        if not holds(field.type, lambda kind: pa.types.is_fixed_size_list(plain(kind))):
+            continue
+        if not any(map(_has_null_vector, rows[i].chunks)):
+            continue
+        if field.name in options.marks:
+            raise BadDataError(f"column {field.name!r} must be a list of fixed size, which cannot be null")
+        loose = retyped(field, lambda kind: pa.list_(kind.value_field) if pa.types.is_fixed_size_list(kind) else kind)
+        rows = rows.set_column(i, loose, rows[i].cast(loose.type))
+    return rows
+
+
+def _has_null_vector(values: pa.Array) -> bool:
+    if isinstance(values.type, pa.BaseExtensionType):
+        values = values.storage
+    if pa.types.is_fixed_size_list(values.type) and values.null_count:
+        return True
+    if pa.types.is_struct(values.type):
+        # A field is then null where its struct is.
+        return any(map(_has_null_vector, values.flatten()))
+    if pa.types.is_map(values.type):
+        return _has_null_vector(values.values)
+    return bool(values.type.num_fields) and _has_null_vector(values.flatten())
+
+
+def _decoded_bytes(rows: pa.Table) -> int:
+    """Counts a category's text in each row that has it, as a reader of strings must hold it."""
+    total = int(rows.nbytes)
+    for column, values in zip(rows.schema, rows.columns, strict=True):
+        for _, field, chunks in parts_of(column, values.chunks, ""):
+            if pa.types.is_dictionary(field.type) and field.type.value_type in TEXTS:
+                total += sum(pc.sum(pc.binary_length(c.dictionary).take(c.indices)).as_py() or 0 for c in chunks)
+    return total
+
+
+def _check_chunks(footer: pq.FileMetaData) -> None:
+    for group in map(footer.row_group, range(footer.num_row_groups)):
+        for chunk in map(group.column, range(group.num_columns)):
+            if chunk.total_uncompressed_size > _MAX_CHUNK_BYTES:
+                raise BadDataError(f"a few rows take over 1 GiB in column {chunk.path_in_schema!r}, which is the limit")
 
 
 def _leaves_with_true_bounds(rows: pa.Table) -> list[str] | bool:
@@ -134,8 +186,8 @@ def _has_nan(column: pa.ChunkedArray) -> bool:
     return holds(column.type, pa.types.is_floating)
 
 
-def _is_view(field: pa.Field) -> bool:
-    return bool(pa.types.is_string_view(field.type) or pa.types.is_binary_view(field.type))
+def _without_view(kind: pa.DataType) -> pa.DataType:
+    return _WITHOUT_VIEWS[kind] if is_view(kind) else kind
 
 
 def _as_stored(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
@@ -175,9 +227,11 @@ def _longest_key(keys: Sequence[pa.ChunkedArray]) -> int:
     return int(pc.max(total).as_py())
 
 
-def encode_value(value: pa.Scalar) -> bytes:
-    """Returns one sort column's part of a key."""
+def encode_value(value: pa.Scalar, declared: str) -> bytes:
+    """Returns the part of a key for a sort column that has that type text."""
     stored = _as_stored(pa.chunked_array([pa.repeat(value, 1)]), value.type)
+    if pa.types.is_decimal(stored.type) and declared.startswith("INT"):
+        return _encode(_unscaled(stored[0].as_py(), stored.type), pa.int64())
     return _encode(stored[0].as_py(), stored.type)
 
 
@@ -195,6 +249,10 @@ def _encode(value: Any, kind: pa.DataType) -> bytes:
             return b"\0" + b"\xff" * 8
         bits = int.from_bytes(struct.pack(">d", value)) | _SIGN
         return b"\0" + (bits ^ (2**64 - 1) if value < 0 else bits).to_bytes(8)
-    # Decimal's own arithmetic would round to 28 digits.
+    return b"\0" + (_unscaled(value, kind) + (1 << 255)).to_bytes(32)
+
+
+def _unscaled(value: Decimal, kind: pa.DataType) -> int:
+    """Decimal's own arithmetic would round to 28 digits."""
     numerator, denominator = value.as_integer_ratio()
-    return b"\0" + int(numerator * 10**kind.scale // denominator + 2**255).to_bytes(32)
+    return int(numerator * 10**kind.scale // denominator)

@@ -52,14 +52,15 @@ def narrowed(
     footer = pa.BufferOutputStream()
     file.metadata.write_metadata_file(footer)
     metadata = _thrift.Reader(footer.getvalue().to_pybytes(), len(_MAGIC)).struct()
-    with file.open() as source:
-        for at in sorted(ends, reverse=True):
-            try:
-                few = _RowGroup(file, source, metadata, groups[at].id).seek(key_column, rows, schema)
-            except (IndexError, KeyError, ValueError) as error:
-                raise Error(f"the page index of {file.path} is damaged: {error!r}") from error
-            if few is not None:
-                fragments[at : at + 1] = [in_memory(few, file.format)] if few.num_rows else []
+    # It is not closed, since a fragment that was made from an open file gives that same one.
+    source = file.open()
+    for at in sorted(ends, reverse=True):
+        try:
+            few = _RowGroup(file, source, metadata, groups[at].id).seek(key_column, rows, schema)
+        except (IndexError, KeyError, ValueError) as error:
+            raise Error(f"the page index of {file.path} is damaged: {error!r}") from error
+        if few is not None:
+            fragments[at : at + 1] = [in_memory(few, file.format)] if few.num_rows else []
     return fragments
 
 

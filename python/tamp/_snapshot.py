@@ -1,4 +1,3 @@
-from dataclasses import dataclass
 from itertools import groupby
 from typing import TYPE_CHECKING, Protocol, Self
 
@@ -7,27 +6,15 @@ import pyarrow.dataset as ds
 
 from ._columns import schema_of
 from ._dataset import files_dataset
-from ._duckdb import duckdb_relation, duckdb_schema
+from ._duckdb import add_view, duckdb_schema
 from ._errors import Error
 from ._nodes import Message
+from ._opening import File
 from ._options import Options
 from ._store import Store
 
 if TYPE_CHECKING:
     import duckdb
-
-
-@dataclass(frozen=True)
-class File:
-    """path is BUCKET/KEY, as the snapshot's filesystem takes it. A newest-wins table's may have overwritten rows."""
-
-    path: str
-    bytes: int
-    rows: int
-    partition: str
-    window: int
-    # The place of its run in the cell. A higher one is newer.
-    position: int = 0
 
 
 class Hold(Protocol):
@@ -58,7 +45,6 @@ class Snapshot:
         self.schema = schema_of(options.columns)
         self._options = options
         self.files = files
-        self.filesystem = store.filesystem
         self._store = store
         # A snapshot of a backup has none.
         self._hold = hold
@@ -68,29 +54,34 @@ class Snapshot:
         # What Client.replace commits against. None if the snapshot is not of whole, live cells.
         self._read: Message | None = None
 
+    @property
+    def filesystem(self) -> "pa.fs.FileSystem":
+        return self._store.filesystem
+
     def dataset(self) -> ds.Dataset:
         """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
-        return self._dataset(self.schema)
+        return self._dataset(self.schema, for_view=False)
 
-    def _dataset(self, schema: pa.Schema) -> ds.Dataset:
+    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
         lost = self._hold and self._hold.lost
         if self._closed or lost:
             cause = "is closed" if self._closed else f"is no longer held ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
         cells = (
-            [[(file.path, file.bytes) for file in run] for _, run in groupby(cell, lambda file: file.position)]
+            [list(run) for _, run in groupby(cell, lambda file: file.position)]
             for _, cell in groupby(self.files, lambda file: (file.partition, file.window))
         )
-        return files_dataset(cells, self._options, schema, self.filesystem, self._rows)
+        return files_dataset(cells, self._options, schema, self._store.opener, self._rows, for_view=for_view)
 
     def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
         """Makes the table a view in the connection, by default a new one that downloads no extension."""
         import duckdb
 
-        dataset = self._dataset(duckdb_schema(self.schema))
+        dataset = self._dataset(duckdb_schema(self.schema), for_view=True)
         if connection is None:
             connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-        return connection.register(self.table, duckdb_relation(connection, dataset))
+        add_view(connection, self.table, dataset)
+        return connection
 
     def close(self) -> None:
         self._closed = True

@@ -1,6 +1,6 @@
 import base64
 import contextlib
-import functools
+import copy
 import hashlib
 import os
 import re
@@ -15,12 +15,17 @@ import pyarrow.fs
 
 from ._errors import Error
 from ._nodes import Message
+from ._opening import Opener
 
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
 _CHECKSUM_PIECE_BYTES = 1 << 20
 # A flush uploads from many threads.
 _CONNECTIONS = 64
 _environment = threading.Lock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=_environment.acquire, after_in_parent=_environment.release, after_in_child=_environment.release
+    )
 
 
 @contextlib.contextmanager
@@ -51,7 +56,8 @@ def _region_of(host: str) -> str:
 class Store:
     """The cluster's bucket."""
 
-    def __init__(self, settings: Message, filesystem: pa.fs.FileSystem | None = None) -> None:
+    def __init__(self, settings: Message, filesystem: pa.fs.FileSystem | None = None, given_in: int = 0) -> None:
+        """given_in is the process that made the filesystem, if that may not be this one."""
         if not settings.get("endpoint"):
             raise Error('the cluster has no object store. See "tamp config"')
         self.bucket: str = settings["bucket"]
@@ -59,19 +65,39 @@ class Store:
         endpoint = urlsplit(settings["endpoint"])
         self._region = settings["region"] or _region_of(endpoint.hostname or "")
         self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
-        self._given = filesystem is not None
-        if filesystem is None:
+        self._given, self._given_in = filesystem, given_in or os.getpid()
+        # These are by process: one that shared a connection with its parent could read the answer to another's request.
+        self._openers: dict[int, Opener] = {}
+        self._encrypting: dict[int, Any] = {}
+
+    @property
+    def filesystem(self) -> pa.fs.FileSystem:
+        return self.opener.filesystem
+
+    @property
+    def opener(self) -> Opener:
+        if os.getpid() not in self._openers:
+            self._openers.setdefault(os.getpid(), Opener(self._connect()))
+        return self._openers[os.getpid()]
+
+    def _connect(self) -> pa.fs.FileSystem:
+        if self._given is not None and os.getpid() == self._given_in:
+            return self._given
+        if self._given is not None:
+            # A copy has the same settings, and its own connections.
             with _metadata_only_if_configured():
-                filesystem = pa.fs.S3FileSystem(
-                    scheme=endpoint.scheme,
-                    endpoint_override=endpoint.netloc,
-                    region=self._region,
-                    allow_delayed_open=True,  # A small file then takes one request, not three.
-                    connect_timeout=10,
-                    request_timeout=30,
-                    retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=5),
-                )
-        self.filesystem = filesystem
+                return copy.deepcopy(self._given)
+        endpoint = urlsplit(self._settings["endpoint"])
+        with _metadata_only_if_configured():
+            return pa.fs.S3FileSystem(
+                scheme=endpoint.scheme,
+                endpoint_override=endpoint.netloc,
+                region=self._region,
+                allow_delayed_open=True,  # A small file then takes one request, not three.
+                connect_timeout=10,
+                request_timeout=30,
+                retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=5),
+            )
 
     def put(self, key: str, data: pa.Buffer) -> None:
         """Stores an object, and checks that it is there at its size.
@@ -95,7 +121,7 @@ class Store:
             )
 
     def _upload(self, key: str, data: pa.Buffer) -> None:
-        if self._encryption and not self._given:
+        if self._encryption and self._given is None:
             self._upload_encrypted(key, data)
         elif self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
             raise Error(
@@ -123,8 +149,13 @@ class Store:
         except (BotoCoreError, ClientError) as error:
             raise OSError(error) from error
 
-    @functools.cached_property
+    @property
     def _botocore(self) -> Any:
+        if os.getpid() not in self._encrypting:
+            self._encrypting.setdefault(os.getpid(), self._connect_botocore())
+        return self._encrypting[os.getpid()]
+
+    def _connect_botocore(self) -> Any:
         import botocore.config
         import botocore.session
 
@@ -146,7 +177,7 @@ class Stores:
     """Opens the store that each lease names, so that a client follows a store that has moved."""
 
     def __init__(self, filesystem: pa.fs.FileSystem | None) -> None:
-        self._filesystem = filesystem
+        self._filesystem, self._process = filesystem, os.getpid()
         self._opened: tuple[Message, Store] | None = None
 
     def of(self, lease: Message) -> Store:
@@ -155,7 +186,7 @@ class Stores:
             return opened[1]
         if opened and self._filesystem is not None and opened[0]["endpoint"] != location["endpoint"]:
             raise Error(f"the store has moved to {location['endpoint']}. Make a new Client, with a filesystem for it")
-        store = Store(location, self._filesystem)
+        store = Store(location, self._filesystem, self._process)
         self._opened = location, store
         return store
 

@@ -1,0 +1,44 @@
+package parquet_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAFlippedBitInAFooterNeverChangesWhatASeekFinds(t *testing.T) {
+	for _, merged := range []bool{false, true} {
+		tb, _ := metricsTable(t, 10_000)
+		if tb.runs = tb.runs[:1]; merged {
+			tb.merge(t, 1)
+		}
+		file := tb.runs[0].Files[0]
+		keys := format.KeyRange{Min: file.MaxKey, Max: file.MaxKey}
+		seek := func() (found []byte, err error) {
+			err = format.ScanRange(t.Context(), tb.store, parquet.Format, tb.spec, tb.runs, keys, func(_ *tampv1.Run, row *format.Row) error {
+				found = append(found, row.Value...)
+				return nil
+			})
+			return found, err
+		}
+		sound := tb.store.Object(file.Path)
+		want, err := seek()
+		if err != nil || len(want) == 0 || len(sound) < 70_000 {
+			t.Fatal(want, err, len(sound))
+		}
+		footerBytes := int(binary.LittleEndian.Uint32(sound[len(sound)-8:]))
+		for at := len(sound) - footerBytes - 100; at < len(sound); at += 3 {
+			damaged := slices.Clone(sound)
+			damaged[at] ^= 2
+			tb.store.SetObject(file.Path, damaged)
+			if got, err := seek(); err == nil && !bytes.Equal(got, want) {
+				t.Fatalf("merged: %v; a flip at %d of %d changed the rows", merged, at, len(sound))
+			}
+		}
+	}
+}

@@ -1,0 +1,129 @@
+"""Checks a stored file before pyarrow reads it, since pyarrow checks only the pages that have checksums."""
+
+import contextlib
+import threading
+from collections import OrderedDict
+from dataclasses import dataclass
+
+import google_crc32c
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+
+from . import _seal, _thrift
+from ._errors import Error
+from ._untyped import misleads, without_arrow_types
+
+# A file of up to this size takes one request, and is checked whole.
+WHOLE_BYTES = 1 << 20
+_END_BYTES = 64 << 10
+_PIECE_BYTES = 8 << 20
+_REMEMBERED_FILES = 100_000
+_PAGE_CHECKSUM = 4  # Its field in a page's header.
+
+
+@dataclass(frozen=True)
+class File:
+    """path is BUCKET/KEY, as the snapshot's filesystem takes it. A newest-wins table's may have overwritten rows."""
+
+    path: str
+    bytes: int
+    rows: int
+    partition: str
+    window: int
+    # The place of its run in the cell. A higher one is newer.
+    position: int = 0
+    # The CRC32C of its bytes, if its writer declared one.
+    checksum: int | None = None
+
+
+class Opener:
+    """Opens the files of one store. Threads may share it."""
+
+    def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
+        self.filesystem = filesystem
+        self._lock = threading.Lock()
+        # For each file with page checksums and no seal that was found whole: where its pages end, and the rest's checksum.
+        self._tails: OrderedDict[tuple[str, int], tuple[int, int]] = OrderedDict()
+
+    def open(self, file: File, parquet: ds.ParquetFileFormat, *, untyped: bool) -> ds.ParquetFileFragment:
+        """With untyped, the fragment has the types of Parquet's own schema, whichever Arrow types the file names."""
+        fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
+        with fragment.open() as source:
+            tail, is_sealed = self._checked_tail(file, source)
+        footer = _footer_of(file, tail)
+        if footer.num_rows != file.rows:
+            raise _damaged(file, f"it has {footer.num_rows} rows, not {file.rows}")
+        if b"ARROW:schema" in (footer.metadata or {}) and (untyped or misleads(footer, is_sealed)):
+            return parquet.make_fragment(without_arrow_types(fragment.open(), file.bytes, tail))
+        return fragment
+
+    def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool]:
+        """Returns a file's last bytes, with its footer, and whether it has a seal."""
+
+        def since(start: int, held: bytes = b"") -> bytes:
+            missing = file.bytes - len(held) - start
+            return held[-missing:] if missing <= 0 else _read(file, source, start, missing) + held
+
+        end = since(0 if file.bytes <= WHOLE_BYTES else max(file.bytes - _END_BYTES, 0))
+        seal_at = file.bytes - _seal.footer_bytes(end) - _seal.SEAL_BYTES
+        if seal_at < 0:
+            raise _damaged(file, "it does not end with a footer")
+        end = since(min(seal_at, file.bytes - len(end)), end)
+        start = _seal.start_of_sealed(end)
+        if len(end) == file.bytes and file.checksum is not None:
+            _compare(file, google_crc32c.value(end), file.checksum)
+        elif start is not None:
+            if start > seal_at or not _seal.is_whole(since(start, end)):
+                raise _damaged(file, "its footer or its indexes differ from their checksum")
+        elif file.checksum is not None:
+            name = file.path, file.checksum
+            if known := self._tails.get(name):
+                _compare(file, google_crc32c.value(since(known[0], end)), known[1])
+            elif _check_whole(file, source, file.checksum):
+                pages_end = _seal.end_of_pages(_footer_of(file, end))
+                self._remember(name, (pages_end, google_crc32c.value(since(pages_end, end))))
+        return end, start is not None
+
+    def _remember(self, name: tuple[str, int], tail: tuple[int, int]) -> None:
+        with self._lock:
+            self._tails[name] = tail
+            if len(self._tails) > _REMEMBERED_FILES:
+                self._tails.popitem(last=False)
+
+
+def _damaged(file: File, cause: str) -> Error:
+    return Error(f'{file.path} is damaged: {cause}. See "tamp verify --contents"')
+
+
+def _compare(file: File, found: int, declared: int) -> None:
+    if found != declared:
+        raise _damaged(file, "its bytes differ from its checksum")
+
+
+def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
+    data = bytes(source.read_at(count, start))
+    if len(data) != count:
+        raise _damaged(file, f"it is shorter than its {file.bytes} bytes")
+    return data
+
+
+def _check_whole(file: File, source: pa.NativeFile, checksum: int) -> bool:
+    """Reports whether the file's writer gives pages checksums of their own."""
+    crc = 0
+    first_page: _thrift.Struct = {}
+    for start in range(0, file.bytes, _PIECE_BYTES):
+        piece = _read(file, source, start, min(_PIECE_BYTES, file.bytes - start))
+        crc = google_crc32c.extend(crc, piece)
+        if not start:
+            with contextlib.suppress(IndexError, ValueError, RecursionError):
+                first_page = _thrift.Reader(piece, len(b"PAR1")).struct()
+    _compare(file, crc, checksum)
+    return _PAGE_CHECKSUM in first_page
+
+
+def _footer_of(file: File, tail: bytes) -> pq.FileMetaData:
+    try:
+        return pq.read_metadata(pa.BufferReader(tail))
+    except (OSError, pa.ArrowException) as error:
+        raise _damaged(file, f"its footer cannot be read: {error}") from error

@@ -1,0 +1,275 @@
+"""What a writer confirms can be read and merged, and damage is an error."""
+
+import gc
+import multiprocessing
+import pickle
+import weakref
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from test_types import merged
+from test_values import create, read
+
+import tamp
+from tamp import _opening, _run
+
+Command = Callable[..., str]
+PAIR = pa.list_(pa.float32(), 2)
+
+
+@pytest.fixture
+def table(request: pytest.FixtureRequest, client: tamp.Client) -> str:
+    name = str(request.node.name).replace("[", "-").strip("]")
+    create(client, name)
+    return name
+
+
+def put(command: Command, table: str, path: Path, rows: pa.Table, **options: Any) -> None:
+    pq.write_table(rows, path / "put.parquet", **options)
+    assert command("put", table, str(path / "put.parquet")).startswith("Committed")
+
+
+def stored(client: tamp.Client, table: str) -> list[bytes]:
+    with client.snapshot(table) as snapshot:
+        return [snapshot.filesystem.open_input_file(file.path).read() for file in snapshot.files]
+
+
+def nested(depth: int) -> pa.DataType:
+    return pa.list_(nested(depth - 1)) if depth else pa.int8()
+
+
+AWKWARD = {
+    "null-pair": pa.array([None, [1, 2]], PAIR),
+    "null-struct": pa.array([None, {"a": [1, 2]}], pa.struct({"a": PAIR})),
+    "null-in-list": pa.array([[None], [[1, 2]]], pa.list_(PAIR)),
+    "null-in-map": pa.array([[("a", None)], [("b", [1, 2])]], pa.map_(pa.string(), PAIR)),
+    "large-json": pa.array(["1", "{}"], pa.json_(pa.large_string())),
+    "nested-view": pa.array([["a"], ["b"]], pa.list_(pa.string_view())),
+    "deep": pa.array([[], None], nested(49)),
+}
+
+
+@pytest.mark.parametrize("writer", ["append", "put"])
+@pytest.mark.parametrize("name", AWKWARD)
+def test_an_awkward_column_is_read_and_merged(
+    client: tamp.Client, command: Command, table: str, name: str, writer: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"k": [1, 2], "v": AWKWARD[name]})
+    if writer == "put":
+        put(command, table, tmp_path, rows)
+    else:
+        client.append(table, rows)
+        assert pq.read_table(pa.BufferReader(stored(client, table)[0])).to_pylist() == rows.to_pylist()
+    assert read(client, table) == rows.to_pylist()
+    with client.snapshot(table) as snapshot:
+        assert len(snapshot.duckdb().sql(f'FROM "{table}"').fetchall()) == 2
+        client.replace(snapshot, snapshot.dataset().to_table())
+    client.append(table, rows[1:])
+    assert merged(client, table).to_pylist() == rows.to_pylist() + rows[1:].to_pylist()
+
+
+def test_categories_in_a_delta_encoding_are_read_and_named(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"k": [1, 2], "v": pa.array(["a", "b"]).dictionary_encode()})
+    put(command, table, tmp_path, rows, use_dictionary=False, column_encoding={"v": "DELTA_LENGTH_BYTE_ARRAY"})
+    assert read(client, table) == rows.to_pylist()
+    assert command("verify", "--contents", table).startswith("failed")
+    client.append(table, rows)
+    merged(client, table)
+    assert "0 damaged" in command("verify", "--contents", table)
+
+
+def test_polars_reads_back_a_large_categorical(client: tamp.Client, table: str) -> None:
+    texts = pl.Series([f"{i:060}" for i in range(60_000)], dtype=pl.Categorical)
+    halves = [pl.DataFrame({"k": range(30_000), "v": half}).to_arrow() for half in (texts[:30_000], texts[30_000:])]
+    client.append(table, pa.concat_tables(halves))
+    assert pl.read_parquet(stored(client, table)[0]).height == 60_000
+
+
+TENSOR = pa.fixed_shape_tensor(pa.float32(), [2])
+REFUSED = {
+    "__filename": (pa.array(["a"]), "rename it"),
+    "category": (pa.DictionaryArray.from_arrays([0], ["a", "a"], ordered=True), "a value twice"),
+    "field": (pa.StructArray.from_arrays([[1], [2]], ["a", "a"]), "two fields"),
+    "deep": (pa.array([None], nested(50)), "levels deep"),
+    "empty": (pa.array([[]], pa.list_(pa.int8(), 0)), "size 0"),
+    "tensor": (TENSOR.wrap_array(pa.array([None], TENSOR.storage_type)), "cannot be null"),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_column_that_could_not_be_read_or_merged_is_refused(client: tamp.Client, name: str) -> None:
+    table, (column, cause) = f"refused-{name}", REFUSED[name]
+    rows = pa.table({"k": [1], name: column})
+    with pytest.raises(tamp.BadDataError, match=cause):
+        client.create_table(table, rows.schema, sort_by=["k"])
+        client.append(table, rows)
+
+
+def test_the_rows_of_one_key_fill_several_row_groups(
+    client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_run, "_ROW_GROUP_BYTES", 100_000)
+    client.append(table, pa.table({"k": [1] * 1000, "v": pa.array(["x" * 1000] * 1000).dictionary_encode()}))
+    footer = pq.read_metadata(pa.BufferReader(stored(client, table)[0]))
+    assert max(footer.row_group(i).num_rows for i in range(footer.num_row_groups)) <= 200
+
+
+def test_an_index_is_never_dropped(client: tamp.Client, table: str) -> None:
+    counts = pd.DataFrame({"host": ["a", "a"], "k": [1, 2]}).groupby("host").agg({"host": "count", "k": "sum"})
+    ranged = pa.table(pd.DataFrame({"k": [1]}, pd.RangeIndex(7, 8, name="k")))
+    for rows in counts, ranged:
+        with pytest.raises(tamp.BadDataError, match="index"):
+            client.append(table, rows)
+    client.append(table, pd.DataFrame({"k": [1]}, pd.MultiIndex.from_tuples([(1, "x")], names=["k", None])))
+    assert "x" in read(client, table)[0].values()
+
+
+def test_a_newest_wins_table_may_have_views(client: tamp.Client, command: Command, tmp_path: Path) -> None:
+    client.create_table("views", pa.schema({"k": pa.int64()}), sort_by=["k"], newest_wins=True)
+    for n in range(2):
+        put(
+            command, "views", tmp_path, pa.table({"k": [n, n + 1], "s": pa.array([f"a{n}", f"b{n}"], pa.string_view())})
+        )
+    assert sorted(row["s"] for row in read(client, "views")) == ["a0", "a1", "b1"]
+
+
+def test_a_malformed_part_fails_alone(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1]})
+    bad = [
+        tamp.Append(table, rows, producer="p", sequence=-1),
+        tamp.Append(table, rows, producer="\ud800", sequence=1),
+        tamp.Append(table, rows, window=2**63),
+        tamp.Append(table, rows, window=[2**64]),
+        tamp.Append(table, rows, partition="\ud800"),
+        tamp.Append("\ud800", rows),
+        tamp.Append(table, pd.DataFrame({"k": [1, "a"]})),
+    ]
+    with pytest.raises(tamp.FlushError) as failure:
+        client.flush([tamp.Append(table, rows), *bad])
+    assert list(map(type, failure.value.outcomes)) == [tamp.Appended] + [tamp.BadDataError] * len(bad)
+
+
+def test_an_empty_cell_is_replaced_in_its_place(client: tamp.Client, table: str) -> None:
+    for _ in range(2):
+        with client.snapshot(table, partition="eu", min_window=60, max_window=60) as cell:
+            client.replace(cell, pa.table({"k": [1]}))
+    with client.snapshot(table, min_window=100) as later, pytest.raises(ValueError, match="which window"):
+        client.replace(later, pa.table({"k": [2]}))
+    with client.snapshot(table) as snapshot:
+        assert [(file.partition, file.window, file.rows) for file in snapshot.files] == [("eu", 60, 1)]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_process_has_its_own_connections(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1]}))
+    with client.snapshot(table) as snapshot:
+        parents, dataset = snapshot.filesystem, snapshot.dataset()
+
+        def child() -> None:
+            assert snapshot.filesystem is not parents
+            with client.snapshot(table) as own:
+                assert own.filesystem is not parents
+            with pytest.raises(tamp.Error, match="fork"):
+                dataset.to_table()
+
+        process = multiprocessing.get_context("fork").Process(target=child)
+        process.start()
+        process.join()
+        assert process.exitcode == 0
+        assert snapshot.filesystem is parents
+
+
+@pytest.mark.parametrize("size", ["small", "large"])
+@pytest.mark.parametrize("writer", ["append", "merge", "put", "put-checksums"])
+def test_a_flipped_bit_is_an_error(
+    client: tamp.Client,
+    command: Command,
+    table: str,
+    writer: str,
+    size: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    if size == "large":
+        monkeypatch.setattr(_opening, "WHOLE_BYTES", 0)
+        monkeypatch.setattr(_opening, "_END_BYTES", 100)
+    rows = pa.table({"k": range(1000), "amount": pc.random(1000, initializer=1)})
+    if writer.startswith("put"):
+        put(command, table, tmp_path, rows, compression="none", write_page_checksum=writer != "put")
+    else:
+        client.append(table, rows)
+    if writer == "merge":
+        client.append(table, rows)
+        merged(client, table)
+    [sound] = stored(client, table)
+    footer_at = len(sound) - 8 - int.from_bytes(sound[-8:-4], "little")
+    with (
+        tamp.Client(filesystem=pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())) as local,
+        local.snapshot(table) as snapshot,
+    ):
+        copy = tmp_path / snapshot.files[0].path
+        copy.parent.mkdir(parents=True)
+        copy.write_bytes(sound)
+        assert snapshot.dataset().to_table().num_rows == snapshot.files[0].rows
+        for at in [footer_at - 2000, *range(footer_at - 30, len(sound), 7)]:
+            copy.write_bytes(sound[:at] + bytes([sound[at] ^ 2]) + sound[at + 1 :])
+            with pytest.raises((tamp.Error, OSError), match="damaged|checksum"):
+                snapshot.dataset().to_table()
+
+
+def test_a_connection_is_freed_with_its_view(client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.append(table, pa.table({"k": [1]}))
+    with client.snapshot(table) as snapshot:
+        dataset = snapshot._dataset(snapshot.schema, for_view=True)
+        held, given = weakref.ref(dataset), [dataset]
+        del dataset
+        monkeypatch.setattr(snapshot, "_dataset", lambda *_, **__: given.pop())
+        assert snapshot.duckdb().sql(f"FROM {table}").fetchall() == [(1,)]
+    gc.collect()
+    assert held() is None
+
+
+def test_duckdb_keeps_nanoseconds(client: tamp.Client, table: str) -> None:
+    kinds = {"at": pa.timestamp("ns", "Asia/Tokyo"), "took": pa.duration("ns")}
+    client.append(table, pa.table({"k": [1, 2]} | {name: pa.array([0, 250], kind) for name, kind in kinds.items()}))
+    with client.snapshot(table) as snapshot:
+        query = f'SELECT epoch_ns("at"), took FROM {table} WHERE "at" > \'1970-01-01\''
+        assert snapshot.duckdb().sql(query).fetchall() == [(250, 250)]
+
+
+def test_a_dataset_refuses_the_filters_that_duckdb_means_otherwise(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1, 2], "f": [1.0, float("nan")], "t": pa.array([0, 1], pa.timestamp("ns"))}))
+    with client.snapshot(table) as snapshot, duckdb.connect() as db:
+        db.register("t", snapshot.dataset())
+        assert db.sql("SELECT count(f) FROM t WHERE k > 0").fetchall() == [(2,)]
+        for condition in "f > 0", "t >= '1970-01-01 00:00:00.000000001'":
+            with pytest.raises((tamp.Error, duckdb.Error), match=r"snapshot's duckdb\(\)"):
+                db.sql(f"SELECT count(*) FROM t WHERE {condition}").fetchall()
+
+
+def test_a_pickled_dataset_finds_nan(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
+    put(command, table, tmp_path, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
+    with client.snapshot(table) as snapshot:
+        assert pickle.loads(pickle.dumps(snapshot.dataset())).count_rows(filter=ds.field("f") != 1) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="pyarrow trusts another writer's bounds, which leave NaN out"
+)
+def test_a_scanner_that_pyarrow_makes_finds_nan(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    put(command, table, tmp_path, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
+    with client.snapshot(table) as snapshot:
+        assert ds.Scanner.from_dataset(snapshot.dataset(), filter=ds.field("f") != 1).count_rows() == 1
