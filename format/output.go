@@ -24,7 +24,9 @@ type RunWriter struct {
 	readsBack bool
 	// waitsLater is set if EndRun leaves the run's uploads running.
 	waitsLater bool
-	err        error
+	// These are set if the next row, or one of the open file, hides a delete.
+	nextHides, fileHides bool
+	err                  error
 
 	// files are those of the run that have ended. out is the one being written, or nil.
 	files  []*tampv1.File
@@ -46,6 +48,10 @@ func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter,
 
 // Add appends a row to the run. Keys must rise; in an append-only table they may also repeat.
 func (w *RunWriter) Add(row *Row) error { return w.addHashed(row, row.Hash()) }
+
+// HideDelete says that the next row takes the place of a delete of its key, which is not written. Its file then leaves
+// its count of tombstones unset, so that the value which was deleted is still purged from older files in time.
+func (w *RunWriter) HideDelete() { w.nextHides = true }
 
 func (w *RunWriter) addHashed(row *Row, hash uint64) error {
 	if w.err != nil {
@@ -79,6 +85,7 @@ func (w *RunWriter) add(row *Row, hash uint64) error {
 			return err
 		}
 	}
+	w.fileHides, w.nextHides = w.fileHides || w.nextHides, false
 	sum := merging.Sum{Rows: 1, Digest: hash}
 	if row.Deleted {
 		sum.Tombstones = 1
@@ -101,6 +108,9 @@ func (w *RunWriter) startFile() (err error) {
 func (w *RunWriter) endFile(store func(*tampv1.File, merging.Upload) error) error {
 	out, file := w.out, w.ledger.EndFile()
 	w.out, w.files = nil, append(w.files, file)
+	if w.fileHides {
+		file.Tombstones, w.fileHides = nil, false
+	}
 	err := w.writer.Close()
 	if err == nil && w.readsBack {
 		err = merging.BlameWriter(w.readBack(out, file))
@@ -169,6 +179,9 @@ func (w *RunWriter) WriteRun(rows []Row) ([]*tampv1.File, error) {
 	}
 	for i := range rows {
 		if !w.ledger.AppendOnly && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key) {
+			if rows[i].Deleted {
+				w.HideDelete()
+			}
 			continue
 		}
 		if err := w.Add(&rows[i]); err != nil {

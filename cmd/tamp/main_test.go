@@ -50,6 +50,7 @@ func TestScripts(t *testing.T) {
 			"eventually": eventually,
 			"object":     changeObject,
 			"empty":      emptyFolder,
+			"prices":     writePrices,
 		},
 	})
 }

@@ -30,7 +30,7 @@ func changeObject(ts *testscript.TestScript, _ bool, args []string) {
 	put := func(data []byte) { ts.Check(store.Put(ctx, path, bytes.NewReader(data), int64(len(data)))) }
 	switch args[0] {
 	case "find":
-		ts.Setenv(args[1], regexp.MustCompile(`tamp/\S+\.sst`).FindString(ts.ReadFile("stdout")))
+		ts.Setenv(args[1], regexp.MustCompile(`tamp/\S+\.(sst|parquet)`).FindString(ts.ReadFile("stdout")))
 	case "get":
 		ts.Check(os.WriteFile(ts.MkAbs(args[2]), get(), 0o600))
 	case "put":

@@ -61,6 +61,8 @@ func TestATableRestoreGoesOnWhereverItIsInterrupted(t *testing.T) {
 		}
 		expect("Committed", rows, "put t")
 	}
+	// The table is over its limit when it is backed up, and so is the new one after its first batch.
+	expect("500 runs", "", "table alter t --max-backlog 100")
 	want := expect(`"value":"2"`, "", "scan t --json")
 	expect("-", "", "backup create")
 	expect("dropped", "", "table drop t --yes")
@@ -81,6 +83,10 @@ func TestATableRestoreGoesOnWhereverItIsInterrupted(t *testing.T) {
 		expect("-", "", "backup create")
 		expect("being copied to 1 table", "", "backup list")
 	}
+	// A cancel that is refused leaves the backup claimed.
+	expect("", "", "pause t --deleting")
+	expect("paused", "", "table restore t --backup latest --cancel")
+	expect("being copied to 1 table", "", "backup list")
 	expect("500 files in 500 runs", "", "table show t")
 	expect("750 rows in 750 files", "", "table restore t --backup latest")
 	if got := expect("", "", "scan t --json"); got != want {

@@ -16,7 +16,10 @@ var errNoRows = errors.New("it has no rows")
 // Inspect returns a file's size, rows and key range, from its properties and its first and last blocks.
 // A file of RocksDB is read whole, since no property tells of its blob values or wide columns.
 // It refuses a file that cannot be merged, with [format.ErrUnsupported].
-func Inspect(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
+func Inspect(file io.ReaderAt, size int64) (*tampv1.File, error) { return InspectFor(nil, file, size) }
+
+// InspectFor is [Inspect] for a file that is to be added to a table. It also refuses one that the table's merge rule forbids.
+func InspectFor(table *tampv1.TableSpec, file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("it is damaged: %v", p)
@@ -25,6 +28,9 @@ func Inspect(file io.ReaderAt, size int64) (_ *tampv1.File, err error) {
 	t, err := openTable(file, size)
 	if err != nil {
 		return nil, err
+	}
+	if t.hasTombstones && table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+		return nil, unsupported("it has deletes, and table %q is append only", table.GetName())
 	}
 	if t.hasPlainRows() {
 		return inspectRows(t)

@@ -59,7 +59,8 @@ type table struct {
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
 	hasTwoLevels, hasValueBlocks bool
 	// byEngine is set by a property that Pebble and RocksDB always write, and this package never does.
-	byEngine bool
+	byEngine      bool
+	hasTombstones bool
 }
 
 // openTable refuses every file whose meaning a merge would change.
@@ -195,6 +196,8 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.hasValueBlocks = number > 0
 	case "rocksdb.property.collectors":
 		t.byEngine = true
+	case "rocksdb.deleted.keys":
+		t.hasTombstones = number > 0
 	case "rocksdb.num.entries":
 		t.rows = number
 	case "rocksdb.compression":

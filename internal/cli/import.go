@@ -65,7 +65,9 @@ type importing struct {
 	// spec is the table's. Checking the store adds the columns of Parquet files, which makes it differ from declared.
 	spec     *tampv1.TableSpec
 	declared string
-	retains  bool // The table has a retention.
+	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
+	retention *tampv1.Retention
+	altered   bool
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -102,7 +104,7 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 			fresh += filesIn(t.fresh)
 		}
 		if err == nil && inspected != nil {
-			tables[0].spec = inspected
+			tables[0].spec, err = inspected, c.checkNewest(ctx, conn, tables[0])
 		} else if err == nil && c.CheckStore && conn.hasStore() {
 			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "checked in the store", fresh))
 		}
@@ -122,7 +124,7 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
 		for _, t := range tables {
-			if t.Retention != nil && !t.retains {
+			if t.Retention != nil && t.retention == nil {
 				fmt.Fprintf(out.stdout, "Table %q had a retention of %v, which is off here. To drop what has expired since, use \"tamp table retain\".\n", t.Name, period(t.Retention.GetSeconds()))
 			}
 		}
@@ -189,9 +191,9 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 		return fmt.Errorf("line %d: %w", t.Line, err)
 	}
 	firstFresh := map[catalog.Cell]int{}
-	return t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
+	err := t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
 		for i, run := range runs {
-			cell := catalog.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
+			cell := cellOf(run)
 			switch line := firstFresh[cell]; {
 			case present[i] && line != 0:
 				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
@@ -202,6 +204,10 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 		bar.add(filesIn(batch))
 		return nil
 	})
+	if err != nil || t.id == 0 {
+		return err
+	}
+	return t.checkFit(ctx, conn)
 }
 
 // find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.
@@ -224,7 +230,9 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
-	t.id, t.retains = table.GetId(), table.GetRetention() != nil
+	// A new table has revision 0, and an import raises that once, when it pauses the merging.
+	t.id, t.retention = table.GetId(), table.GetRetention()
+	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
 	t.spec, t.declared = table.GetSpec(), table.GetSpec().GetFormatOptions()
 	return err
 }
@@ -235,7 +243,6 @@ func hasOptions(table *tampv1.TableSpec, options string) bool {
 }
 
 func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar) error {
-	adds := t.id == 0 || len(t.fresh) > 0
 	if t.id == 0 {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
@@ -257,8 +264,7 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 		bar.add(filesIn(batch))
 		return nil
 	})
-	// An import that adds nothing must not bring back a retention that an operator has turned off.
-	if err != nil || !adds || t.retains || t.Retention == nil {
+	if err != nil || t.altered || t.retention != nil || t.Retention == nil {
 		return err
 	}
 	return t.retain(ctx, conn)
@@ -272,8 +278,8 @@ func (t *importing) retain(ctx context.Context, conn *connection) error {
 	if err != nil {
 		return err
 	}
-	_, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
-	t.retains = err == nil
+	table, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
+	t.retention = table.GetRetention()
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
 		return nil
 	}

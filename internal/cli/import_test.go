@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 var lineCheck = regexp.MustCompile(`,"check":"[0-9a-f]{8}"`)
@@ -130,4 +136,76 @@ func TestSequencesAndRetentionOutliveAnExport(t *testing.T) {
 	r.expect(strings.Split(recent, "\n")[1], "", "export", "kept", "--unpaused")
 	r.expect(`has producer "p" at 7, not 9`, sequence(9), "import", "-")
 	r.expect("line 1: a sequence needs", sequence(0), "import", "-")
+}
+
+var thisSecond = time.Now().Unix()
+
+// exportOf is an export of table t, whose cluster gave each file this many rows.
+func exportOf(retention *tampv1.Retention, rowsByToken ...uint64) string {
+	var text strings.Builder
+	w := manifest.NewWriter(&text)
+	_ = w.Table(&tampv1.Table{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}, Retention: retention}, nil)
+	for token, rows := range rowsByToken {
+		if rows > 0 {
+			file := &tampv1.File{Path: fmt.Sprintf("other/0000abcd/64/%d-0", token), Bytes: 1, Rows: rows, MinKey: []byte("a"), MaxKey: []byte("b")}
+			_ = w.Run("t", &tampv1.Run{Window: thisSecond, Files: []*tampv1.File{file}})
+		}
+	}
+	_ = w.Finish()
+	return text.String()
+}
+
+func TestAFreshExportAddsNoRunBesideThoseThatItWasMergedFrom(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	r.expect("Imported 2 files", exportOf(nil, 1, 1), "import", "-")
+	r.expect("Imported 1 file", exportOf(nil, 1, 1, 5), "import", "-")
+	r.expect("would then count twice", exportOf(nil, 0, 0, 5, 2), "import", "-")
+	r.expect("3 files", "", "table", "show", "t")
+	r.expect("Imported 0 files", exportOf(nil, 1, 1), "import", "-")
+}
+
+func TestAFreshExportDropsNoRowsThatEitherClusterWouldKeep(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	days := func(n uint64) *tampv1.Retention {
+		return &tampv1.Retention{Seconds: n * 86400, Cutoff: time.Now().Unix() - int64(n*86400)}
+	}
+	r.expect("Imported 1 file", exportOf(days(1), 1), "import", "-")
+	r.expect("drops windows after 1d, and the manifest keeps them for 30d", exportOf(days(30), 1), "import", "-")
+	r.expect("the manifest keeps them for ever", exportOf(nil, 1, 1), "import", "-")
+	// The cluster's own moves of the cutoff may get in the way.
+	_, _ = r.run("", "table", "retain", "t", "off")
+	r.expect("off", "", "table", "retain", "t", "off")
+	r.expect("had a retention of 1d, which is off here", exportOf(days(1), 1, 1), "import", "-")
+}
+
+func TestRemovingAFileOfATableWithAVersionColumnMindsLaterFiles(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	r.expect("", "", "table", "create", "t", "--format", "parquet", "--newest-wins", "--version-column", "v", "--format-options", `{"sort_by":["k"]}`)
+	_, runs, _ := strings.Cut(manifestOf("t", 0, 2), "\n")
+	r.expect("Imported 2 files", runs, "import", "-")
+	r.expect("lower versions would show again", "", "table", "remove-file", "t", "old/0", "--yes")
+	r.expect("Removed", "", "table", "remove-file", "t", "old/0", "--yes", "--force")
+}
+
+func TestALargeRunIsRestoredInPiecesThatEachFitACommit(t *testing.T) {
+	run := &tampv1.Run{Partition: "p", Window: 7}
+	for i := range 25_000 {
+		key := fmt.Appendf(nil, "%086d", i)
+		run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint(i), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key})
+	}
+	var files []*tampv1.File
+	want, root := run.Files, strings.Repeat("r", 100)
+	for _, piece := range piecesOf(run, root) {
+		files = append(files, piece.Files...)
+		piece = proto.CloneOf(piece)
+		for i, f := range piece.Files {
+			f.Path = fmt.Sprintf("%s/ffffffff/%d/%[2]d-%d.parquet", root, uint64(1<<63), i)
+		}
+		if piece.SizeVT() > rules.MaxCommandBytes || len(piece.Files) > rules.MaxCommitFiles || cellOf(piece) != cellOf(run) {
+			t.Errorf("a piece has %d files in %d bytes", len(piece.Files), piece.SizeVT())
+		}
+	}
+	if !slices.Equal(files, want) {
+		t.Errorf("the pieces have %d files of %d, or in another order", len(files), len(want))
+	}
 }

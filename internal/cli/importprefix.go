@@ -28,6 +28,8 @@ type prefixFlags struct {
 	Print        bool   `group:"Without a manifest" commandLineOnly:"" help:"Print the manifest, and import nothing."`
 }
 
+func (f prefixFlags) folder() string { return strings.TrimSuffix(f.Prefix, "/") + "/" }
+
 // writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns.
 func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *connection, to io.Writer) (*tampv1.TableSpec, error) {
 	asking, cancel := conn.bound(ctx)
@@ -44,7 +46,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 		return nil, err
 	}
 	defer store.Close()
-	folder := strings.TrimSuffix(f.Prefix, "/") + "/"
+	folder := f.folder()
 	objects, err := dataObjects(ctx, store, folder, table.Spec)
 	if err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tamp
 			err = i.addColumns(options)
 		}
 	} else {
-		file, err = sstable.Inspect(object, size)
+		file, err = sstable.InspectFor(i.spec, object, size)
 	}
 	if err != nil {
 		return nil, err

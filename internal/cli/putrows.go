@@ -188,6 +188,9 @@ func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *clien
 	err = b.sorter.Sorted(func(cell uint32, row *format.Row) error {
 		sameCell := int(cell) == len(runs)
 		replaces := sameCell && !b.appendOnly() && bytes.Equal(row.Key, held.Key)
+		if replaces && held.Deleted {
+			writer.HideDelete()
+		}
 		if held.Key != nil && !replaces {
 			if err := writer.Add(&held); err != nil {
 				return err

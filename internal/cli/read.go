@@ -64,17 +64,10 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 		if err := c.encodeKeys(ctx, conn, c.Table); err != nil {
 			return err
 		}
-		// The timeout covers each wait for the cluster, and not the time that a pager takes.
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		silence := time.AfterFunc(c.Timeout, cancel)
-		defer silence.Stop()
 		var g *grid
 		var key []byte
 		printKey := func(text, key []byte) []byte { return append(text, key...) }
-		err := conn.ListParts(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
-			silence.Stop()
-			defer silence.Reset(c.Timeout)
+		err := conn.listPatiently(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
 			if c.Build != "" {
 				part.Runs = slices.DeleteFunc(part.Runs, func(run *tampv1.Run) bool { return run.Build != c.Build })
 			}
@@ -111,6 +104,19 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 			fmt.Fprintln(out.stderr, "No files found.")
 		}
 		return err
+	})
+}
+
+// listPatiently is ListParts with a timeout for each wait for the cluster, and none for the whole or for the time that visit takes.
+func (c *connection) listPatiently(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(c.timeout, cancel)
+	defer silence.Stop()
+	return c.ListParts(ctx, request, func(part *tampv1.Listing) error {
+		silence.Stop()
+		defer silence.Reset(c.timeout)
+		return visit(part)
 	})
 }
 

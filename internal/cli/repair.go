@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli/verify"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -192,6 +193,10 @@ func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
 func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
 	if f, notBuiltIn := formatOf(spec); notBuiltIn == nil {
 		err := verify.Contents(ctx, store, f, spec, file)
+		if err == nil && spec.Format == parquet.Name {
+			// A digest leaves out what the stored values mean, such as a decimal's scale.
+			_, err = newInspector(store, spec).inspect(ctx, file.Path, int64(file.Bytes))
+		}
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return bad.Err
 		}

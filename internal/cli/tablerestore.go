@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -29,6 +31,8 @@ const (
 	restoreBatchBytes    = 8 << 30
 	restoreBatchMetadata = 512 << 10
 	parallelCopies       = 16
+	// A run is copied as several if its new paths could take it past what one commit holds.
+	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
 	// A batch whose lease is lost is copied again, this often in all.
 	restoreTries = 3
 )
@@ -100,7 +104,10 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 
 func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Image) error {
 	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.from.ID, image.ID())
-	batches := batchesOf(image)
+	batches, split := batchesOf(image, r.conn.node.GetSettings().GetRoot())
+	if split {
+		producer += " split" // Its sequences are not those of a restore that keeps every run whole.
+	}
 	var committed uint64
 	if r.table != nil {
 		asking, cancel := r.conn.bound(ctx)
@@ -111,9 +118,10 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 		}
 		switch restoring := r.table.Spec.Restoring; {
 		case restoring == "" && committed == uint64(len(batches)):
-			return r.release(ctx) // An earlier run may have been killed just before this.
+			// An earlier run has ended, or was killed just before this.
+			return cmp.Or(r.release(ctx), r.checkUnchanged(ctx, batches))
 		case restoring != producer:
-			return fmt.Errorf("nothing was changed: table %q exists. Give the copy another name with --as, or drop that table first", r.name)
+			return r.nameTaken()
 		}
 	}
 	if err := r.vault.ClaimForCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name); err != nil {
@@ -142,27 +150,82 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 	return nil
 }
 
-// batchesOf cuts the table's runs into commits, in order. A table with no runs has one batch, which records the restore.
-func batchesOf(image *catalog.Image) [][]*tampv1.Run {
-	batches := [][]*tampv1.Run{nil}
+func (r *tableRestore) nameTaken() error {
+	return fmt.Errorf("nothing was changed: table %q exists. Give the copy another name with --as, or drop that table first", r.name)
+}
+
+// checkUnchanged requires a table that was restored before to be as its restore left it, since the report would otherwise be false.
+func (r *tableRestore) checkUnchanged(ctx context.Context, batches [][]*tampv1.Run) error {
+	left := slices.Concat(batches...)
+	sameCopy := func(a, b *tampv1.File) bool {
+		a = proto.CloneOf(a)
+		a.Path = b.Path
+		return proto.Equal(a, b)
+	}
+	err := eachLiveRun(ctx, r.conn, r.name, func(run *tampv1.Run) error {
+		if len(left) == 0 || cellOf(run) != cellOf(left[0]) || !slices.EqualFunc(run.Files, left[0].Files, sameCopy) {
+			return r.nameTaken()
+		}
+		left = left[1:]
+		return nil
+	})
+	if err == nil && (len(left) > 0 || !r.table.MergingPaused || r.table.Retention != nil) {
+		return r.nameTaken()
+	}
+	return err
+}
+
+// batchesOf cuts the table's runs into commits, in order, and reports whether it split any run. A table with no runs has one batch, which records the restore.
+func batchesOf(image *catalog.Image, root string) (batches [][]*tampv1.Run, split bool) {
+	batches = [][]*tampv1.Run{nil}
 	var files, metadata int
 	var bytes uint64
-	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-		if files > 0 && (files+len(run.Files) > restoreBatchFiles || metadata+run.SizeVT() > restoreBatchMetadata || bytes > restoreBatchBytes) {
-			batches, files, metadata, bytes = append(batches, nil), 0, 0, 0
+	image.List(&tampv1.ListFilesRequest{}, func(whole *tampv1.Run) bool {
+		pieces := piecesOf(proto.CloneOf(whole), root)
+		split = split || len(pieces) > 1
+		for _, run := range pieces {
+			if files > 0 && (files+len(run.Files) > restoreBatchFiles || metadata+run.SizeVT() > restoreBatchMetadata || bytes > restoreBatchBytes) {
+				batches, files, metadata, bytes = append(batches, nil), 0, 0, 0
+			}
+			files, metadata = files+len(run.Files), metadata+run.SizeVT()
+			for _, f := range run.Files {
+				bytes += f.Bytes
+			}
+			batches[len(batches)-1] = append(batches[len(batches)-1], run)
 		}
-		files, metadata = files+len(run.Files), metadata+run.SizeVT()
-		for _, f := range run.Files {
-			bytes += f.Bytes
-		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], proto.CloneOf(run))
 		return true
 	})
-	return batches
+	return batches, split
+}
+
+// piecesOf cuts a run that one commit cannot hold. Its files share no key, so the pieces read as it does.
+func piecesOf(run *tampv1.Run, root string) (pieces []*tampv1.Run) {
+	const restOfPath = 80 // An incarnation, a table, a token, a number and an extension.
+	first, metadata := 0, 0
+	for i, f := range run.Files {
+		size := f.SizeVT() - len(f.Path) + len(root) + restOfPath
+		if metadata += size; i > first && (metadata > restoreRunMetadata || i-first == rules.MaxCommitFiles) {
+			pieces = append(pieces, &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files[first:i]})
+			first, metadata = i, size
+		}
+	}
+	run.Files = run.Files[first:]
+	return append(pieces, run)
+}
+
+// isRestorer tells the producer of an earlier restore from a writer's, whose name may begin alike.
+func isRestorer(s *tampv1.Sequence) bool {
+	words := strings.Fields(s.Producer)
+	if len(words) < 3 || !strings.HasPrefix(s.Producer, restorerPrefix) {
+		return false
+	}
+	_, notID := backup.ParseID(words[1])
+	_, notTable := strconv.ParseUint(words[2], 10, 64)
+	return notID == nil && notTable == nil
 }
 
 func producersOf(image *catalog.Image) []*tampv1.Sequence {
-	return slices.DeleteFunc(slices.Collect(image.Sequences), func(s *tampv1.Sequence) bool { return strings.HasPrefix(s.Producer, restorerPrefix) })
+	return slices.DeleteFunc(slices.Collect(image.Sequences), isRestorer)
 }
 
 // create makes the table, pauses its merging and gives it the backup's producers. Each step is safe to repeat.
@@ -260,17 +323,21 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	return err
 }
 
+// release ends every claim under the new table's name, which is no longer being restored. One may be left from a run
+// that was killed when another backup was the latest, or whose table was dropped.
 func (r *tableRestore) release(ctx context.Context) error {
-	return r.vault.EndCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name)
+	infos, err := r.vault.List(ctx)
+	for _, info := range infos {
+		if info.Copies > 0 {
+			err = errors.Join(err, r.vault.EndCopy(ctx, info.ID, r.conn.node.Genesis.ClusterId, r.name))
+		}
+	}
+	return err
 }
 
 func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.from.ID.String()) {
 		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.from.ID)
-	}
-	// The claim goes first, since only the table says which backup "latest" was.
-	if err := r.release(ctx); err != nil {
-		return err
 	}
 	if r.table != nil {
 		ctx, cancel := r.conn.bound(ctx)
@@ -278,6 +345,10 @@ func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 		if err := r.conn.DropTable(ctx, r.name, r.table.Id); err != nil {
 			return err
 		}
+	}
+	// The claim goes last. If the drop is refused, the restore can still go on.
+	if err := r.release(ctx); err != nil {
+		return err
 	}
 	fmt.Fprintf(out.stdout, "The restore of %s is given up.\n", printable(r.name))
 	return nil

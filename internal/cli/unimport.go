@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -12,7 +13,10 @@ import (
 func (c *importCmd) undo(ctx context.Context, out *console, conn *connection, tables []*importing) error {
 	silent := newProgressBar(out.stderr, "", 0)
 	err := eachTable(ctx, conn, tables, silent, func(t *importing, ctx context.Context, conn *connection, _ *progressBar) error {
-		return t.judgeUndo(ctx, conn)
+		if err := t.judgeUndo(ctx, conn); err != nil || t.id == 0 || c.Prefix == "" {
+			return err
+		}
+		return c.checkAllInFolder(ctx, conn)
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
@@ -57,5 +61,21 @@ func (t *importing) judgeUndo(ctx context.Context, conn *connection) error {
 		return nil
 	}
 	t.id = judged.GetTable().GetId()
+	return err
+}
+
+func (f prefixFlags) checkAllInFolder(ctx context.Context, conn *connection) error {
+	err := eachLiveRun(ctx, conn, f.Table, func(run *tampv1.Run) error {
+		for _, file := range run.Files {
+			if !strings.HasPrefix(file.Path, f.folder()) {
+				return fmt.Errorf("table %q also has %q, which is not under %q. An undo takes them all: give a folder that has them all, or a manifest with only the table's spec",
+					f.Table, file.Path, f.folder())
+			}
+		}
+		return nil
+	})
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return nil // An earlier try has dropped it.
+	}
 	return err
 }

@@ -1,6 +1,6 @@
 # Large rows made sstables that Tamp could not read
 
-**Found** by a model, in a test of the real programs. A row just under 256 MiB shared a block with its neighbours after a merge, and a CSV row grew past the limit as JSON. No scan of the table worked afterwards.
+**Found** by a model, in a test of the real programs. A row just under 256 MiB shared a block with its neighbours after a merge, and a CSV row grew past the limit as JSON. An index could pass it too, under one long key repeated 70,000 times. No scan of the table worked afterwards.
 
 **Cause.** The reader refused blocks over 256 MiB, and the writer knew nothing of that.
 

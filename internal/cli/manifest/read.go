@@ -40,6 +40,8 @@ type Table struct {
 	Spec      *tampv1.TableSpec
 	Retention *tampv1.Retention
 	Sequences []*tampv1.Sequence
+	// Framed is set if the table stands between a begin and an end, as in an export.
+	Framed bool
 	// The first that names the table.
 	Line int
 	// In the manifest's order.
@@ -217,7 +219,7 @@ func (r *reader) table(name string) (*Table, error) {
 		if err := rules.CheckTableName(name); err != nil {
 			return nil, err
 		}
-		t = &Table{Name: name, Line: r.number}
+		t = &Table{Name: name, Line: r.number, Framed: r.begun != 0}
 		r.byName[name], r.tables = t, append(r.tables, t)
 	}
 	return t, nil

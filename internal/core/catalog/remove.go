@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"math"
@@ -69,7 +70,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
 	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
-	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin); len(hazards) > 0 && !req.GetForce() {
+	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin, c.AtLevel2() && hasVersionColumn(t.spec)); len(hazards) > 0 && !req.GetForce() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
@@ -123,12 +124,21 @@ func (im *Image) Locate(path string) *tampv1.Cells {
 	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
 }
 
-// hazardsOfRemoving names what a file's removal may cost beyond its own rows.
-func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin) (hazards []string) {
+// hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.
+func hasVersionColumn(spec *tampv1.TableSpec) bool {
+	var options struct{ Version string }
+	return spec.GetFormat() == "parquet" && json.Unmarshal([]byte(spec.GetFormatOptions()), &options) == nil && options.Version != ""
+}
+
+// hazardsOfRemoving names what a file's removal may cost beyond its own rows. With anyOrder, later runs too may hold older values.
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin, anyOrder bool) (hazards []string) {
 	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
 		for older := range t.RunsIn(run.Cell) {
 			if older.Place == run.Place {
+				if anyOrder {
+					continue
+				}
 				break
 			}
 			for file := range older.EachFile() {
@@ -137,7 +147,9 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin) (h
 				}
 			}
 		}
-		if hidden > 0 {
+		if hidden > 0 && anyOrder {
+			hazards = append(hazards, fmt.Sprintf("other files overlap its keys (%d of them), so values of lower versions would show again", hidden))
+		} else if hidden > 0 {
 			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
 		}
 	}

@@ -112,10 +112,10 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	return refusal
 }
 
-// HoldsBack reports whether a table's own backlog keeps it from new ingests.
+// HoldsBack reports whether a table's own backlog keeps it from new ingests. A table that is being restored does not merge, so waiting would not help it.
 func (d *Dispatcher) HoldsBack(t *catalog.Table) bool {
 	limit := maxBacklogBytes(t)
-	return pressed(t) || (t.Bytes() > limit && d.bytesBehind(t) > limit)
+	return (pressed(t) || (t.Bytes() > limit && d.bytesBehind(t) > limit)) && t.Spec().GetRestoring() == ""
 }
 
 func maxBacklogBytes(t *catalog.Table) uint64 {
@@ -134,12 +134,13 @@ func (d *Dispatcher) bytesBehind(of *catalog.Table) uint64 {
 // overBacklog says why a table's own backlog keeps it from new ingests, or "".
 func (d *Dispatcher) overBacklog(t *catalog.Table) string {
 	switch {
+	case !d.HoldsBack(t):
+		return ""
 	case pressed(t):
 		return fmt.Sprintf("table %q has %d runs waiting to be merged, above its limit of %d: add workers",
 			t.Spec().GetName(), t.Backlog(), t.Spec().GetPolicy().GetMaxBacklogRuns())
-	case d.HoldsBack(t):
+	default:
 		return fmt.Sprintf("table %q has about %s waiting to be merged, above its limit of %s: add workers",
 			t.Spec().GetName(), humanize.IBytes(d.bytesBehind(t)), humanize.IBytes(maxBacklogBytes(t)))
 	}
-	return ""
 }

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This file checks that what an import adds fits with what its table already has.
+
+func cellOf(run *tampv1.Run) catalog.Cell {
+	return catalog.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
+}
+
+// eachLiveRun visits one version of a table, whose listing may be too large to hold or to fetch within the timeout.
+func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
+	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: table}, func(part *tampv1.Listing) error {
+		for _, run := range part.Runs {
+			if err := visit(run); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// madeByTamp reports whether a cluster, with whatever root, gave a file its path.
+func madeByTamp(f *tampv1.File) bool {
+	_, issued := rules.ParsePath(path.Dir(path.Dir(path.Dir(f.Path))), f.Path)
+	return issued
+}
+
+// addsToExport reports whether the manifest is an export with new runs of its cluster's own, which may stand for older ones.
+func (t *importing) addsToExport() bool {
+	return t.Framed && slices.ContainsFunc(t.fresh, func(run manifest.Run) bool {
+		return slices.ContainsFunc(run.Decode().GetFiles(), madeByTamp)
+	})
+}
+
+// checkFit is for a table that exists. It may have been filled from an earlier export of the same table.
+func (t *importing) checkFit(ctx context.Context, conn *connection) error {
+	adds := t.addsToExport()
+	if has, wants := t.retention.GetSeconds(), t.Retention.GetSeconds(); has != 0 && (wants > has || wants == 0 && adds) {
+		keeps := "for ever"
+		if wants != 0 {
+			keeps = fmt.Sprint("for ", period(wants))
+		}
+		return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, period(has), keeps)
+	}
+	if !adds {
+		return nil
+	}
+	// Merges here only lessen a cell's rows. So one with more than its runs that are already imported has others, which the export no longer names.
+	spare := map[catalog.Cell]int64{}
+	for sign, runs := range map[int64][]manifest.Run{1: t.Runs, -1: t.fresh} {
+		for _, encoded := range runs {
+			run := encoded.Decode()
+			spare[cellOf(run)] += sign * rowsIn(run)
+		}
+	}
+	return eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
+		expired := t.Retention != nil && run.Window < t.Retention.Cutoff
+		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 || expired {
+			return nil
+		}
+		return fmt.Errorf("table %q has rows in partition %q and window %d that this export does not name. They may have been merged or replaced since an earlier export, "+
+			"and would then count twice: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
+	})
+}
+
+func rowsIn(run *tampv1.Run) (rows int64) {
+	for _, f := range run.Files {
+		rows += int64(f.Rows)
+	}
+	return rows
+}
+
+// checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.
+func (f prefixFlags) checkNewest(ctx context.Context, conn *connection, t *importing) error {
+	if len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+		return nil
+	}
+	firstName, root := t.fresh[0].Decode().Files[0].Path, conn.node.GetSettings().GetRoot()+"/"
+	rivals := map[catalog.Cell][]*tampv1.File{}
+	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
+		for _, file := range run.Files {
+			if !f.NewestByName || strings.HasPrefix(file.Path, root) || compareNames(file.Path, firstName) > 0 {
+				rivals[cellOf(run)] = append(rivals[cellOf(run)], file)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// In order of first keys, each place has the file that reaches furthest of all those so far.
+	furthest := map[catalog.Cell][]*tampv1.File{}
+	for cell, files := range rivals {
+		slices.SortFunc(files, func(a, b *tampv1.File) int { return bytes.Compare(a.MinKey, b.MinKey) })
+		reach := slices.Clone(files)
+		for i := 1; i < len(reach); i++ {
+			if bytes.Compare(reach[i-1].MaxKey, reach[i].MaxKey) > 0 {
+				reach[i] = reach[i-1]
+			}
+		}
+		furthest[cell] = reach
+	}
+	for _, encoded := range t.fresh {
+		run := encoded.Decode()
+		file, files, reach := run.Files[0], rivals[cellOf(run)], furthest[cellOf(run)]
+		n := sort.Search(len(files), func(i int) bool { return bytes.Compare(files[i].MinKey, file.MaxKey) > 0 })
+		if n > 0 && bytes.Compare(reach[n-1].MaxKey, file.MinKey) >= 0 {
+			return fmt.Errorf("%q may share keys with %q, which the table already has, and would count as newer. If their names say so, add --newest-by-name. "+
+				"Otherwise import the older files first, or write a manifest", file.Path, reach[n-1].Path)
+		}
+	}
+	return nil
+}

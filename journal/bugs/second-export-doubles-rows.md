@@ -1,0 +1,11 @@
+# A fresh export doubled rows
+
+**Found** by a model, in a test of the real programs. A running job committed between two exports, and the importing table listed its inputs and its output.
+
+**Cause.** An import never noticed that the table had runs which the export no longer names.
+
+**Fix.** An export that adds files of its cluster's own is refused if any cell has more rows than the export's runs that are already imported. That costs one listing of the table.
+
+**Test.** `TestAFreshExportAddsNoRunBesideThoseThatItWasMergedFrom`.
+
+**Not chosen.** Comparing paths fails once the importing cluster has merged. Applying the rule to every manifest would refuse a second folder, or an engine that sends only what is new.

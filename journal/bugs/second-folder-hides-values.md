@@ -1,0 +1,9 @@
+# A second `import --prefix` hid newer values behind older ones
+
+**Found** by a model, in a test of the real programs. Two folders shared a key, and the older was imported last.
+
+**Cause.** A folder's files were compared only with each other.
+
+**Fix.** They are compared with the table's files too. With `--newest-by-name`, only files whose names sort earlier may be hidden.
+
+**Test.** `cmd/tamp/testdata/import.txtar`.
