@@ -52,16 +52,18 @@ type block struct {
 	until     time.Duration
 }
 
-// An origin is the incarnation and the store that blocks are for. A change of either ends them.
+// An origin is the incarnation, the length of a lease and the store that blocks are for. A change of any ends them.
 type origin struct {
 	incarnation uint32
+	durationMs  uint64 // A token's lease has that of its block, and its holder renews by that of its table.
 	store       *tampv1.Store
 }
 
 // covers reports whether a block is of this origin. One that was granted just after a move of the store can arrive before
 // the news, and would commit what its holder uploads to the old one. A node of an earlier release does not say.
 func (o *origin) covers(block *tampv1.Lease) bool {
-	return block.GetToken().GetIncarnation() == o.incarnation && (block.GetStore() == nil || block.GetStore().SameObjects(o.store))
+	return block.GetToken().GetIncarnation() == o.incarnation && block.GetDurationMs() == o.durationMs &&
+		(block.GetStore() == nil || block.GetStore().SameObjects(o.store))
 }
 
 // A turn is a token's counter or, if that is 0, leave to ask the cluster for a lease. Its taker then calls called.
@@ -112,8 +114,8 @@ func (c *credit) originOf(lease *tampv1.Lease) *origin {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	incarnation := lease.GetToken().GetIncarnation()
-	if c.origin == nil || c.origin.incarnation != incarnation || !c.origin.store.SameObjects(lease.GetStore()) {
-		c.origin, c.blocks, c.left = &origin{incarnation, lease.GetStore()}, nil, 0
+	if c.origin == nil || c.origin.incarnation != incarnation || c.origin.durationMs != lease.GetDurationMs() || !c.origin.store.SameObjects(lease.GetStore()) {
+		c.origin, c.blocks, c.left = &origin{incarnation, lease.GetDurationMs(), lease.GetStore()}, nil, 0
 	}
 	return c.origin
 }

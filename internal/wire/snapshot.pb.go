@@ -1417,7 +1417,9 @@ type Trouble struct {
 	Narrowed    bool            `protobuf:"varint,8,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	Quarantined bool            `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// How many results were too large for one commit.
-	Oversized     uint32 `protobuf:"varint,70,opt,name=oversized,proto3" json:"oversized,omitempty"`
+	Oversized uint32 `protobuf:"varint,70,opt,name=oversized,proto3" json:"oversized,omitempty"`
+	// When a quarantined job last began to wait, on the age clock. 0 if that was at level 1.
+	WaitsSinceMs  int64 `protobuf:"varint,161,opt,name=waits_since_ms,json=waitsSinceMs,proto3" json:"waits_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *Trouble) GetQuarantined() bool {
 func (x *Trouble) GetOversized() uint32 {
 	if x != nil {
 		return x.Oversized
+	}
+	return 0
+}
+
+func (x *Trouble) GetWaitsSinceMs() int64 {
+	if x != nil {
+		return x.WaitsSinceMs
 	}
 	return 0
 }
@@ -1987,7 +1996,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\amay_cut\x18\n" +
 	" \x01(\bR\x06mayCut\x12\x16\n" +
 	"\x06rounds\x18\v \x01(\rR\x06rounds\x12\x16\n" +
-	"\x06ending\x18\f \x01(\bR\x06ending\"\xc0\x02\n" +
+	"\x06ending\x18\f \x01(\bR\x06ending\"\xe7\x02\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1998,7 +2007,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06blames\x18\a \x03(\v2\x10.tamp.wire.BlameR\x06blames\x12\x1a\n" +
 	"\bnarrowed\x18\b \x01(\bR\bnarrowed\x12 \n" +
 	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x1c\n" +
-	"\toversized\x18F \x01(\rR\toversized\"O\n" +
+	"\toversized\x18F \x01(\rR\toversized\x12%\n" +
+	"\x0ewaits_since_ms\x18\xa1\x01 \x01(\x03R\fwaitsSinceMs\"O\n" +
 	"\x05Blame\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +

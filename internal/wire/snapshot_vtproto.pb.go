@@ -1381,6 +1381,13 @@ func (m *Trouble) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitsSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitsSinceMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Oversized != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Oversized))
 		i--
@@ -2318,6 +2325,9 @@ func (m *Trouble) SizeVT() (n int) {
 	}
 	if m.Oversized != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Oversized))
+	}
+	if m.WaitsSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitsSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6188,6 +6198,25 @@ func (m *Trouble) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Oversized |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsSinceMs", wireType)
+			}
+			m.WaitsSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitsSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,6 @@
 // Package audit compares the digests of a shard's replicas, and stops the shard's deleting while they differ.
 //
-// A difference means a bug or a fault in memory, and nothing says which state is right. The result is logged,
+// A difference means a bug or a fault in memory. Package shard silences a replica that is in the minority. The result is logged,
 // so it holds whichever replica leads, until the members that it names agree with the others again.
 package audit
 

@@ -50,6 +50,9 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.Runs
+	if c.AtLevel2() && Blocked(c.Settings(), j.build) {
+		return c.endLate(l, "an operator has blocked the worker's build")
+	}
 	in, out := c.leaving(j.inputs), sumRuns(packed)
 	switch {
 	case out.runs > 1:

@@ -41,10 +41,21 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 		}
 	}
 	trouble.Cause = why.GetCause()
+	c.startWait(trouble)
 	c.setTrouble(j, trouble)
 	c.reportEnd(j, AttemptEnd{Cause: why.GetCause()})
 	c.wait(j)
 }
+
+// startWait dates a quarantine's long wait, so that a new leader does not start it again.
+func (c *Catalog) startWait(trouble *wire.Trouble) {
+	if trouble.GetQuarantined() && c.AtLevel2() {
+		trouble.WaitsSinceMs = max(c.ageMs, 1)
+	}
+}
+
+// HasQuarantine reports whether any run is quarantined.
+func (c *Catalog) HasQuarantine() bool { return c.gauges.quarantined > 0 }
 
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) Position {
@@ -78,6 +89,7 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 		trouble.Narrowed, trouble.Quarantined = true, bad != 0
 		trouble.Blames = slices.DeleteFunc(trouble.GetBlames(), func(b *wire.Blame) bool { return piece.positionOf(b.GetPath()) == 0 })
 		piece.worker, piece.build = j.worker, j.build
+		c.startWait(trouble)
 		c.setTrouble(piece, trouble)
 		c.wait(piece)
 	}

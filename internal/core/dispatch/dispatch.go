@@ -115,7 +115,7 @@ type table struct {
 // New returns a dispatcher that does nothing until Lead.
 func New(c *catalog.Catalog) *Dispatcher { return &Dispatcher{catalog: c} }
 
-// Lead starts planning. The delays of jobs that have failed start again.
+// Lead starts planning. The short delays of jobs that have failed start again.
 func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
@@ -179,7 +179,7 @@ func (d *Dispatcher) ageMs() int64 {
 
 // AgeDue reports whether an entry should be logged only to carry the age clock.
 func (d *Dispatcher) AgeDue() bool {
-	return d.cellTimers > 0 && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
+	return (d.cellTimers > 0 || d.catalog.HasQuarantine()) && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
 }
 
 // StampAge sets the age clock of an entry that is about to be logged.

@@ -68,20 +68,13 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 	const runs, files, keyBytes = 6, 240, 4000
 	r := newRig(t, nil, "t")
 	r.cuts = true
-	commit := func(lease *wire.Outcome, files []*tampv1.File, drops *tampv1.Drops) {
-		token := lease.GetLease().GetToken()
-		for n, f := range files {
-			f.Path = fmt.Sprint(rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
-		}
-		r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Files: files}}, Drops: drops})}})
-	}
 	for run := range runs {
 		var list []*tampv1.File
 		for n := range files {
 			key := fmt.Appendf(nil, "%0*d", keyBytes, run*files+n)
 			list = append(list, &tampv1.File{Bytes: 1 << 30, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64(1))})
 		}
-		commit(r.apply(beginIngest("t")), list, nil)
+		r.commitFiles(r.apply(beginIngest("t")), list, nil)
 	}
 	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Merge: &tampv1.Cells{}}}})
 	for g := r.plan("w"); g != nil; g = r.plan("w") {
@@ -92,7 +85,7 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 		for _, run := range inputs(job) {
 			drops.Tombstones += uint64(len(run.GetFiles()))
 		}
-		commit(job, nil, drops)
+		r.commitFiles(job, nil, drops)
 	}
 	if left := r.catalog.Table("t").Info().GetFiles(); left != 0 {
 		t.Errorf("%d files of tombstones are left", left)

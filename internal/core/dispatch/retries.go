@@ -51,6 +51,9 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 		return
 	}
 	due := d.now + backoff(j.Trouble)
+	if since := j.Trouble.GetWaitsSinceMs(); since != 0 {
+		due -= min(backoff(j.Trouble), time.Duration(max(0, d.ageMs()-since))*time.Millisecond)
+	}
 	d.retries.due[j.ID] = due
 	d.retries.timers.Set(timer{due, j.ID})
 	d.wakeRetries()

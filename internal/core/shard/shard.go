@@ -88,7 +88,7 @@ func (s *Shard) Catalog() *catalog.Catalog { return s.catalog }
 // Forward takes commands from a member's door. Any but the leader ignores them, and the door resends.
 func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
 	s.now = now
-	if s.leader != nil {
+	if s.leader != nil && !s.outvoted() {
 		s.leader.receive(from, f)
 	}
 }
@@ -96,6 +96,9 @@ func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
 // Read calls done, from Advance, once the catalog holds everything acknowledged before this call.
 func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 	s.replica.Read(now, func(err error) {
+		if err == nil && s.outvoted() {
+			err = errOutvoted
+		}
 		if err != nil {
 			done(nil, err)
 			return
@@ -118,6 +121,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.measureLag()
 		s.leader.timeEntry()
 	}
+	s.handOverIfOutvoted()
 }
 
 // Exchange is the quick first part of Advance: it hands out the messages and the write that the events

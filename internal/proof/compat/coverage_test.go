@@ -37,6 +37,7 @@ var leftOut = []protoreflect.FullName{
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 	// Level 2 added these, and has no fixture yet.
+	"tamp.wire.Trouble.waits_since_ms",
 	"tamp.wire.TableHeader.emptied", "tamp.wire.TableHeader.forgotten_written",
 	"tamp.wire.Command.extends",
 }

@@ -224,6 +224,10 @@ func (w *world) unfinished() string {
 	if what := w.unmoved(); what != "" {
 		return what
 	}
+	// Full runs count in no backlog, and only this worker may merge them. Its job may have been cancelled, and so be in no count either.
+	if w.plan.cutting && w.allSlotsBusy() {
+		return "the only worker that honours cuts has no idle slot"
+	}
 	if what := w.unrested(); what != "" {
 		return what
 	}

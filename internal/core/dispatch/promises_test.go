@@ -1,0 +1,185 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAQuarantineIsTriedAgainOnTimeWhateverTheLeaders(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	for _, worker := range []string{"w1", "w2"} {
+		job := r.grant(r.plan(worker))
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	r.drain()
+	for try := range 2 {
+		for range 9 {
+			r.pass(time.Minute)
+			if r.lead(); r.start() != nil {
+				t.Fatalf("try %d came early, at %v", try, r.now)
+			}
+		}
+		r.pass(time.Minute + time.Second)
+		job := r.start()
+		if job == nil || inputs(job)[0].GetPosition() != 1 {
+			t.Fatalf("try %d has not come at %v: %v", try, r.now, job)
+		}
+		r.fail(job, failed, "")
+		r.drain()
+	}
+}
+
+// Every row that a delete covered is looked for in the listed files, once the purge period since that delete is over.
+func TestDeletedRowsLeaveWithinThePurgePeriod(t *testing.T) {
+	const period, keys = 100 * time.Second, 300
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		policy := &tampv1.Policy{
+			FanIn: 2 + random.Uint32N(4), QuietMs: 3000, PurgeMs: uint64(period.Milliseconds()),
+			TargetFileBytes: 2000, FullRunBytes: 4000 << random.UintN(6),
+		}
+		e := newEngine(newRig(t, policy, "t"))
+		e.countsNoTombstones = seed%5 == 0
+		e.put(keysFrom(0, keys, 1), false)
+		written, deletedAt := map[int][]int{}, map[row]time.Duration{}
+		for key := range keys {
+			written[key] = []int{e.ingests}
+		}
+		for step, key := 0, 0; step < 150; step++ {
+			if random.IntN(2) == 0 {
+				key = random.IntN(keys)
+			}
+			if deletes := random.IntN(4) == 0; deletes {
+				e.put([]int{key}, true)
+				for _, value := range written[key] {
+					deletedAt[row{key, value}] = e.now
+				}
+				written[key] = nil
+			} else {
+				e.put([]int{key}, false)
+				written[key] = append(written[key], e.ingests)
+			}
+			if random.IntN(20) == 0 {
+				e.lead()
+			}
+			for range 1 + random.IntN(3) {
+				e.finishAll()
+				e.pass(2 * time.Second)
+			}
+			for _, run := range e.list() {
+				for _, f := range run.GetFiles() {
+					for _, r := range e.objects[f.GetPath()] {
+						if at, deleted := deletedAt[r]; deleted && e.now-at > period {
+							t.Fatalf("seed %d: %v was deleted at %v, and is listed at %v", seed, r, at, e.now)
+						}
+					}
+				}
+			}
+		}
+		if err := e.check(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestFullRunsWaitForACutterThatIsBusy(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FullRunBytes: 600, TargetFileBytes: 200, QuietMs: 300}, "t")
+	for range 3 {
+		r.ingest("t", 0, 600)
+		r.pass(time.Second)
+		if r.drain() > 0 {
+			t.Fatal("a worker that honours no cuts merged full runs")
+		}
+	}
+	if offers, _ := r.Offers(); len(offers) != 1 || !offers[0].GetNeedsCuts() {
+		t.Fatalf("the offers are %v", offers)
+	}
+	r.cuts = true
+	if r.drain(); r.runs() != 1 {
+		t.Errorf("the cutter left %d runs", r.runs())
+	}
+}
+
+func TestKnownBugLargeValuesThatSmallOnesOverwriteStay(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
+	// A tenth of the first run's rows have nearly all its bytes, and the second overwrites just those.
+	for _, f := range []*tampv1.File{{Bytes: 10 << 20, Rows: 1000, Tombstones: new(uint64)}, {Bytes: 2000, Rows: 100, Tombstones: new(uint64)}} {
+		r.commitFiles(r.apply(beginIngest("t")), []*tampv1.File{f}, nil)
+	}
+	r.pass(30 * 24 * time.Hour)
+	var wrong error
+	if r.start() == nil {
+		wrong = fmt.Errorf("after a month, no merge frees the overwritten bytes of %d runs", r.runs())
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(100)...)
+	for ; r.now < time.Minute; r.pass(100 * time.Millisecond) {
+		for worker := range 5 {
+			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+	}
+	var wrong error
+	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+		wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugATombstoneBehindAQuarantinedRunIsNotPurged(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000}, "t"))
+	e.put([]int{1}, false)
+	e.put([]int{2}, false)
+	for _, worker := range []string{"w1", "w2"} {
+		job := e.grant(e.plan(worker))
+		e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	e.put([]int{3}, true)
+	e.pass(time.Minute)
+	e.finishAll()
+	known.Bug(t, e.leftTombstone())
+}
+
+func TestKnownBugATombstoneAboveAFullRunNeedsAWorkerThatCuts(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FullRunBytes: 500, PurgeMs: 1000}, "t"))
+	e.cuts = false
+	e.put(keysFrom(0, 10, 1), false)
+	e.put([]int{3}, true)
+	e.pass(time.Minute)
+	e.finishAll()
+	known.Bug(t, e.leftTombstone())
+}
+
+func (e *engine) leftTombstone() error {
+	for _, run := range e.list() {
+		for _, f := range run.GetFiles() {
+			if f.GetTombstones() > 0 {
+				return fmt.Errorf("%s still has a tombstone, long after the purge period", f.GetPath())
+			}
+		}
+	}
+	return nil
+}
+
+// commitFiles names some files, and commits them as one run.
+func (r *rig) commitFiles(lease *wire.Outcome, files []*tampv1.File, drops *tampv1.Drops) {
+	token := lease.GetLease().GetToken()
+	for n, f := range files {
+		f.Path = fmt.Sprint(rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), token), n)
+	}
+	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Files: files}}, Drops: drops})}})
+}

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+)
+
+// A replica whose state was found to differ from a majority's is wrong, by a bug or by faulty memory. It goes on
+// storing the log and voting, which do not rest on its state. But until it agrees again it serves no read, and
+// while it leads it takes no command and tries to hand over.
+
+// errOutvoted is a replica.ErrNoLeader, so that the caller goes to another node.
+var errOutvoted = fmt.Errorf(`this node's replica differs from the others, see "tamp status": %w`, replica.ErrNoLeader)
+
+func (s *Shard) outvoted() bool {
+	named := s.catalog.Diverged()
+	return slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
+}
+
+func (s *Shard) handOverIfOutvoted() {
+	if s.leader == nil || !s.outvoted() {
+		return
+	}
+	sound := slices.DeleteFunc(s.replica.KeepingUp(), func(member uint64) bool { return slices.Contains(s.catalog.Diverged(), member) })
+	if len(sound) > 0 {
+		s.HandOver(sound[0])
+	}
+}

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
+	g := newTrio()
+	for _, m := range g {
+		m.outcomes = map[uint64]*wire.Outcome{}
+	}
+	named := g.run(5 * time.Second)
+	report := func(leader, checkpoint uint64, members ...uint64) uint64 {
+		g[leader-1].send(&wire.Command{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: members, Checkpoint: checkpoint}}})
+		return g.run(2 * time.Second)
+	}
+	read := func(member uint64) error {
+		result, m := errors.New("the read did not end"), g[member-1]
+		m.Read(m.now, func(_ *catalog.Catalog, err error) { result = err })
+		g.run(time.Second)
+		return result
+	}
+	leader := report(named, 1, named)
+	if err := read(named); leader == named || !errors.Is(err, errOutvoted) || read(leader) != nil {
+		t.Fatalf("member %d was named, and member %d leads; its read gives %v", named, leader, err)
+	}
+	// With no majority either way, nothing says which is wrong.
+	if report(leader, 2, named, leader) != leader || read(named) != nil || read(leader) != nil {
+		t.Error("two members that disagree do not both serve")
+	}
+	if report(leader, 3); read(named) != nil {
+		t.Error("a member that agrees again does not serve")
+	}
+}
