@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/connectivity"
@@ -15,16 +16,22 @@ import (
 // CreateTable makes a table. It also succeeds if the table exists with this very spec.
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
 	var table *tampv1.Table
-	var droppedID uint64
+	// No table has this id, so the first request makes none, and only learns the last drop. A conflict after that means
+	// a newer drop, which may be of the very table that an unanswered try has made.
+	const asking = math.MaxUint64
+	var droppedID uint64 = asking
 	var sent tries
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
 		for {
 			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID)}, sent.next())
-			id := refusalOf(err).GetDroppedId()
-			if id == 0 {
+			switch refusal := refusalOf(err); {
+			case droppedID == asking && refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
+				return err
+			case droppedID != asking && (refusal.GetDroppedId() == 0 || sent.unanswered):
 				return sent.judge(err)
+			default:
+				droppedID = refusal.GetDroppedId()
 			}
-			droppedID = id
 		}
 	})
 	return table, err

@@ -221,3 +221,22 @@ func TestABlockOfAMovedStoreBeginsNoIngestInTheOldOne(t *testing.T) {
 		}
 	})
 }
+
+func TestATokenIsRenewedByTheLeaseOfItsOwnBlock(t *testing.T) {
+	withBlock(t, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		// The lease is raised, and the table is learnt again.
+		cluster.Epoch.Store(2)
+		time.Sleep(time.Second)
+		next, longer := startBegin(t.Context(), c), scripted.Grant(300)
+		longer.Lease.DurationMs = 180_000
+		cluster.Expect("begin_ingest").Answer(longer)
+		commitWith(t, cluster, must(t, next), scripted.Verdict(committed))
+		time.Sleep(time.Second)
+		next, fresh := startBegin(t.Context(), c), block(400, 100)
+		fresh.Lease.DurationMs = 180_000
+		cluster.Expect("take_block").Answer(fresh)
+		if ingest := must(t, next); ingest.GetToken().GetCounter() != 401 || ingest.GetDurationMs() != 180_000 {
+			t.Fatalf("the ingest has %v for %d ms", ingest.GetToken(), ingest.GetDurationMs())
+		}
+	})
+}

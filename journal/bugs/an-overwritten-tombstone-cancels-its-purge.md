@@ -11,4 +11,4 @@ The mark passes through later merges, keeps the first tombstone's time, and ends
 
 **Cost.** A purge may rewrite the files under a marked one, as it would have for the tombstone.
 
-**Test.** `TestADeletedRowIsPurgedAlthoughItsKeyIsWrittenAgain`.
+**Tests.** `TestADeletedRowIsPurgedAlthoughItsKeyIsWrittenAgain`, and `TestDeletedRowsLeaveWithinThePurgePeriod`, which times every deleted row.

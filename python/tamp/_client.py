@@ -97,7 +97,7 @@ class Client:
             "format_options": options.text(),
         }
         try:
-            self._nodes.call("POST", "/v1/tables", spec)
+            self._nodes.create_table(spec)
         except RefusedError as refusal:
             if refusal.code != "EXISTS":
                 raise

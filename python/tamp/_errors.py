@@ -24,8 +24,9 @@ class SequenceUsedError(Error):
 class RefusedError(Error):
     """The cluster did not carry out the call. code is the API's, such as NOT_FOUND, EXISTS or DENIED."""
 
-    def __init__(self, code: str, reason: str) -> None:
+    def __init__(self, code: str, reason: str, dropped_id: int = 0) -> None:
         super().__init__(code, reason)
+        self._dropped_id = dropped_id
         self.code = code
         self.reason = reason
 

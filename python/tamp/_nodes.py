@@ -26,6 +26,9 @@ _MAX_PATIENCE = 16.0
 _MAX_IDLE_CONNECTIONS = 8
 # A client that is in use asks this often whether members have been added or removed.
 _LEARN_EVERY = 5.0
+_CREATE = "/v1/tables?dropped_id="
+# No table has this id, so a request that names it makes none, and only learns the last drop.
+_NO_TABLE = 2**64 - 1
 _CODES = {400: "BAD_REQUEST", 401: "DENIED", 403: "DENIED", 404: "NOT_FOUND", 413: "BAD_REQUEST"}
 
 
@@ -83,6 +86,18 @@ class Nodes:
     def call(self, method: str, path: str, body: Message | None = None, timeout: float | None = None) -> Message:
         return self.stream(method, path, body, timeout)[0]
 
+    def create_table(self, spec: Message) -> None:
+        """Each try names the drop that it follows, so that none can undo a later one."""
+        dropped_id = _NO_TABLE
+        while True:
+            try:
+                self.call("POST", f"{_CREATE}{dropped_id}", spec)
+                return
+            except RefusedError as refusal:
+                if refusal.code != "CONFLICT" or (dropped_id != _NO_TABLE and not refusal._dropped_id):
+                    raise
+                dropped_id = refusal._dropped_id
+
     def stream(
         self, method: str, path: str, body: Message | None = None, timeout: float | None = None, wait: float = 0
     ) -> list[Message]:
@@ -101,8 +116,10 @@ class Nodes:
                     self._survey(patience)
                 answer = self._ask(address, method, path, payload, patience + wait, self._cluster)
             except Error as error:
-                # A refusal of a repeated commit says nothing about the earlier tries.
-                if failures and path == "/v1/batch":
+                # A refusal of a repeated commit or create says nothing about the earlier tries.
+                creates = path.startswith(_CREATE) and path != f"{_CREATE}{_NO_TABLE}"
+                dropped = creates and isinstance(error, RefusedError) and error._dropped_id
+                if failures and (path == "/v1/batch" or dropped):
                     raise NoVerdictError(f"one node gave no answer, and the next: {error}") from error
                 raise
             except _TryAgainError as trouble:
@@ -229,15 +246,16 @@ def _decode(status: int, text: bytes) -> list[Message]:
         return messages
     error = messages[-1].get("error", messages[-1]) if messages else {}
     reason = error.get("message") or text[:300].decode(errors="replace").strip() or f"HTTP {status}"
-    code, wait_ms = _CODES.get(status), 0
+    code, wait_ms, dropped_id = _CODES.get(status), 0, 0
     for detail in error.get("details", []):
         if detail["@type"].endswith("/tamp.v1.Refusal"):
             code, wait_ms = detail["code"].removeprefix("REFUSAL_CODE_"), int(detail["retry_after_ms"])
+            dropped_id = int(detail.get("dropped_id", 0))
             if code == "OTHER_CLUSTER":
                 raise _OtherClusterError(reason, detail["successor"])
     if code == "THROTTLED":
         raise _TryAgainError(reason, throttled=max(wait_ms / 1000, 0.01))
-    raise RefusedError(code, reason) if code else _TryAgainError(reason)
+    raise RefusedError(code, reason, dropped_id) if code else _TryAgainError(reason)
 
 
 def _read_secret(path: str) -> str:

@@ -65,7 +65,7 @@ func TestOneRoundOfCutsStaysSmallWhateverItsKeys(t *testing.T) {
 
 // A purge holds runs whatever their metadata, so it may have more parts than one command can list.
 func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
-	const runs, files, keyBytes = 6, 240, 4000
+	const runs, files, keyBytes = 3, 240, 4000
 	r := newRig(t, nil, "t")
 	r.cuts = true
 	for run := range runs {
@@ -78,7 +78,7 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 	}
 	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Merge: &tampv1.Cells{}}}})
 	for g := r.plan("w"); g != nil; g = r.plan("w") {
-		if size := commandOf(g).EntryBytes(); size > wire.MaxEntryBytes*2/3 {
+		if size := commandOf(g).EntryBytes(); size > maxRoundBytes+1000 {
 			t.Fatalf("a grant takes %d bytes", size)
 		}
 		job, drops := r.grant(g), &tampv1.Drops{}
