@@ -28,7 +28,7 @@ type membership struct {
 
 // ClusterID returns the id of the cluster to which the client belongs, asking the nodes if this is its first
 // call. That is the cluster which has most of the client's addresses, by their own word or by its list of
-// members. It returns 0 while no such cluster answers, and a conflict if the addresses are divided between clusters.
+// present members. It returns 0 while no such cluster answers, and a conflict if the addresses are divided between clusters.
 func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 	m := &c.membership
 	if id := m.id.Load(); id != 0 && !m.doubted.Load() {
@@ -109,7 +109,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 			if r.state.GetGenesis() != nil {
 				found[r.address] = r.state
 			}
-			if id := r.state.GetGenesis().GetClusterId(); id != 0 && (id == current || current == 0 && 2*found.count(r.state, nodes) > len(nodes)) {
+			if id := r.state.GetGenesis().GetClusterId(); id != 0 && (id == current || current == 0 && found.settles(r.state, nodes)) {
 				return id, nil
 			}
 		case <-ticker.C:
@@ -124,6 +124,11 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 	if current == 0 && len(found) == 0 && denial != nil {
 		return 0, refusedError(denial)
 	}
+	for _, state := range found {
+		if current == 0 && 2*found.count(state, nodes) > len(nodes) {
+			return state.GetGenesis().GetClusterId(), nil
+		}
+	}
 	chosen, err := found.choose(current)
 	if current == 0 && !found.hasEnough(nodes) && !c.config.isLocalDefault() {
 		return 0, err
@@ -136,7 +141,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 // half of them, or as many as it has members. That lets a list include machines that are gone, or are yet to come.
 func (found clusters) hasEnough(nodes []*node) bool {
 	for _, state := range found {
-		if n := found.count(state, nodes); n > 1 && (2*n >= len(nodes) || n >= len(placementOf(state).Current())) {
+		if n := found.count(state, nodes); n > 1 && (2*n >= len(nodes) || n >= len(addressesOf(state))) {
 			return true
 		}
 	}
@@ -152,22 +157,41 @@ func (config Config) isLocalDefault() bool {
 // clusters holds the status that each address answered with, if it is in a cluster.
 type clusters map[string]*tampv1.NodeStatus
 
-// count returns how many of the nodes are in a cluster, by their own word or by its list of members, past and present.
+// settles reports whether a cluster is the client's, whatever the nodes that have yet to answer may say. Its list of members
+// is enough only if it has all the nodes and is well, since another cluster may have been made on the machines of dead members.
+func (found clusters) settles(state *tampv1.NodeStatus, nodes []*node) bool {
+	own := 0
+	for _, other := range found {
+		if other.GetGenesis().GetClusterId() == state.GetGenesis().GetClusterId() {
+			own++
+		}
+	}
+	return 2*own > len(nodes) || state.GetReady() && found.count(state, nodes) == len(nodes)
+}
+
+// count returns how many of the nodes are in a cluster, by their own word or else by its list of members.
 func (found clusters) count(state *tampv1.NodeStatus, nodes []*node) int {
-	count := 0
+	count, listed := 0, addressesOf(state)
 	for _, n := range nodes {
 		own, answered := found[n.address]
-		listed := slices.ContainsFunc(placementOf(state).GetMembers(), func(m *tampv1.Member) bool { return m.GetAddress() == n.address })
-		if own.GetGenesis().GetClusterId() == state.GetGenesis().GetClusterId() || !answered && listed {
+		if own.GetGenesis().GetClusterId() == state.GetGenesis().GetClusterId() || !answered && slices.Contains(listed, n.address) {
 			count++
 		}
 	}
 	return count
 }
 
-// placementOf allows for a node of the first release, which has only its genesis.
-func placementOf(state *tampv1.NodeStatus) *tampv1.Placement {
-	return cmp.Or(state.GetPlacement(), &tampv1.Placement{Members: state.GetGenesis().GetMembers()})
+// addressesOf returns where a cluster's members are now. An address that one has left may be another cluster's.
+// A node of an earlier release gives only its placement, or its genesis.
+func addressesOf(state *tampv1.NodeStatus) []string {
+	if addresses := state.GetAddresses(); len(addresses) > 0 {
+		return addresses
+	}
+	var addresses []string
+	for _, m := range cmp.Or(state.GetPlacement(), &tampv1.Placement{Members: state.GetGenesis().GetMembers()}).Current() {
+		addresses = append(addresses, m.GetAddress())
+	}
+	return addresses
 }
 
 // choose decides once every node has answered or had its time, and none is in the current cluster.

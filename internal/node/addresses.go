@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -31,6 +34,33 @@ func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 	m.addresses = transport.NewAddressBook(identity, n.cfg.PeerAddresses, save)
 	if m.addresses.Settle(n.cfg.Advertise, uint64(max(0, time.Now().UnixMilli()))) {
 		save()
+	}
+}
+
+// reclaimPlace is for a member that starts with --advertise. If it has been replaced, and its replacement has stopped, it
+// takes its place back. It asks only until some peer has answered, so a later restart of the replacement changes nothing.
+func (n *Node) reclaimPlace(m *member) {
+	for answered := false; !answered; {
+		others := slices.DeleteFunc(m.placement().Current(), func(other *tampv1.Member) bool { return other.Id == m.id })
+		answered = len(others) == 0
+		for _, other := range others {
+			// A peer answers only if no process runs as this member where it believes the member to be.
+			reply, err := transport.Join(n.ctx, m.addresses.Address(other.Id), m.name(m.id), n.cfg.DialOptions)
+			if status.Code(err) == codes.AlreadyExists {
+				return
+			}
+			if reply.GetGenesis().GetClusterId() == m.genesis.ClusterId && reply.GetId() == m.id {
+				answered = true
+				if m.addresses.Reclaim(reply.Moves) {
+					return
+				}
+			}
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-time.After(joinEvery):
+		}
 	}
 }
 

@@ -93,3 +93,25 @@ func TestAMemberThatWasReplacedByMistakeTakesItsPlaceBack(t *testing.T) {
 	c.write(original, 5)
 	c.check(original)
 }
+
+func TestAMemberThatHadAlreadyMovedTakesItsPlaceBack(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3)
+	original := c.nodes[1]
+	twin, _ := c.twin(original)
+	log := &logText{}
+	original.cfg.Advertise, original.cfg.Logger = original.member.Address, slog.New(slog.NewTextHandler(log, nil))
+	c.found().write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	c.crash(original)
+	twin.cfg.Advertise = twin.member.Address
+	c.start(twin)
+	c.check(twin)
+
+	c.start(original)
+	c.eventually("it is refused while its replacement runs", func() bool { return log.has("so this node has been replaced") })
+	c.write(twin, 5)
+	c.crash(original, twin)
+	c.start(original)
+	c.write(original, 5)
+	c.check(original)
+}

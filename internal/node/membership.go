@@ -218,7 +218,8 @@ func (n *Node) start(identity *wire.Identity) {
 	}
 	m.scheduler = &scheduler{clock: n.now}
 	m.transport = transport.New(transport.Config{
-		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost, StoredLevel: n.folder.Level,
+		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost,
+		StoredLevel: n.folder.Level, RaiseLevel: n.raiseFolder,
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1), forgets: make(chan uint32), forgotten: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)
@@ -232,6 +233,10 @@ func (n *Node) start(identity *wire.Identity) {
 	m.placementChanged.Store(new(make(chan struct{})))
 	n.member.Store(m)
 	n.wg.Go(func() { n.gossip(m) })
+	// A lone replica is never replaced. A later move of it took its disk along, so this one is a copy.
+	if n.cfg.Advertise != "" && genesis.Replicas > 1 {
+		n.wg.Go(func() { n.reclaimPlace(m) })
+	}
 	n.wg.Go(func() { n.runMachines(m) })
 	n.wg.Go(func() {
 		if n.meetFounders(m) {

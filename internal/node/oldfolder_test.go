@@ -98,8 +98,8 @@ func TestAnOldFolderIsStillKnownAfterAStartThatWasCutShort(t *testing.T) {
 	}
 }
 
-// grow adds a second member to a cluster of one, and moves shard 1 to it. No mover runs in these tests.
-func (c *testCluster) grow() *testNode {
+// addMember adds a second member to a cluster of one. No mover runs in these tests.
+func (c *testCluster) addMember(move func(*tampv1.Placement)) *testNode {
 	first := c.nodes[0]
 	second := &testNode{member: &tampv1.Member{Id: 2, Name: "n2", Address: "n2.invalid:1"}, cfg: first.cfg}
 	second.cfg.DataDir, second.cfg.Name, second.cfg.Join = filepath.Join(c.t.TempDir(), "data"), "n2", nil
@@ -107,10 +107,19 @@ func (c *testCluster) grow() *testNode {
 	c.start(second)
 	p := proto.CloneOf(placement.Initial(c.genesis))
 	p.Version, p.Members = 1, append(p.Members, second.member)
-	p.Shards[1].Seats[0] = &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	move(p)
 	must(c.t, errors.Join(first.LearnPlacement(p), first.Invite(c.t.Context(), 2)))
+	return second
+}
+
+// grow adds a second member, and moves shard 1 to it.
+func (c *testCluster) grow() *testNode {
+	first := c.nodes[0]
+	second := c.addMember(func(p *tampv1.Placement) {
+		p.Shards[1].Seats[0] = &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	})
 	c.eventually("the seat has moved", func() bool { return second.Leads(1) })
-	p = proto.CloneOf(p)
+	p := proto.CloneOf(first.Placement())
 	p.Version, p.Shards[1].Seats[0].Former = 2, nil
 	must(c.t, errors.Join(first.LearnPlacement(p), second.LearnPlacement(p)))
 	c.eventually("the old replica is gone", func() bool { return len(first.Status().Moving) == 0 })

@@ -118,7 +118,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 		return status
 	}
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
-	status.Placement = m.placement()
+	status.Placement, status.Addresses = m.placement(), n.Addresses().Addresses
 	m.door.describe(status)
 	status.StoredLevel = n.folder.Level()
 	status.Balancer = m.balancer.status.Load()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestANodeMigratesOnlyOnceNoPeerRunsThePreviousRelease(t *testing.T) {
@@ -44,5 +45,19 @@ func TestANodeMigratesOnlyOnceNoPeerRunsThePreviousRelease(t *testing.T) {
 	c.start(n)
 	if unchanged() {
 		t.Error("the folder was not migrated")
+	}
+}
+
+// The second member holds no replica that could show it the level.
+func TestANewFolderTakesItsPeersLevel(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1)
+	c.genesis.Level = wire.BaseLevel
+	first := c.found().nodes[0]
+	_, err := first.StoreLevel(t.Context(), 1, wire.Level)
+	must(t, err)
+	second := c.addMember(func(*tampv1.Placement) {})
+	c.write(second, 1)
+	if got := second.Status().StoredLevel; got != wire.Level {
+		t.Errorf("its folder is at level %d, so an earlier release could open it, or be added through it", got)
 	}
 }

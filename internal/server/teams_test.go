@@ -81,3 +81,13 @@ func TestATeamMergesAndSeesOnlyItsOwnTables(t *testing.T) {
 		t.Errorf("our writer sees %s", seen)
 	}
 }
+
+func TestATeamsWorkerLearnsOfNewMembers(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1, client.InitOptions{})
+	s.createLimited("our-pool", tampv1.Role_ROLE_WORKER, "ours/")
+	list, err := tampv1.NewTampClient(s.dial(0, withTLS(s.tls))).ListAddresses(s.as("our-pool"), &tampv1.ListAddressesRequest{})
+	if len(list.GetAddresses()) != 1 {
+		t.Errorf("it was given %v: %v", list, err)
+	}
+}

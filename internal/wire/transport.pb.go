@@ -84,7 +84,9 @@ type Greeting struct {
 	// Random for each start of the calling process.
 	Process uint64 `protobuf:"fixed64,5,opt,name=process,proto3" json:"process,omitempty"`
 	// The highest that the caller knows.
-	Level         uint32 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
+	// That of the caller's data folder. The receiver raises its own to it before it takes any message.
+	StoredLevel   uint32 `protobuf:"varint,7,opt,name=stored_level,json=storedLevel,proto3" json:"stored_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Greeting) GetProcess() uint64 {
 func (x *Greeting) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Greeting) GetStoredLevel() uint32 {
+	if x != nil {
+		return x.StoredLevel
 	}
 	return 0
 }
@@ -418,7 +427,9 @@ func (x *ShardMessage) GetMessage() *ReplicaMessage {
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first receipt only: the moves that the receiver knows of.
-	Moves         []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	// In the first receipt only. An earlier release drops pieces.
+	TakesPieces   bool `protobuf:"varint,2,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +469,13 @@ func (x *Receipt) GetMoves() []*Move {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *Receipt) GetTakesPieces() bool {
+	if x != nil {
+		return x.TakesPieces
+	}
+	return false
 }
 
 type CopySnapshotRequest struct {
@@ -950,7 +968,7 @@ var File_internal_wire_transport_proto protoreflect.FileDescriptor
 
 const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/load.proto\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1dproto/tamp/v1/placement.proto\"\xa2\x01\n" +
+	"\x1dinternal/wire/transport.proto\x12\ttamp.wire\x1a\x18internal/wire/load.proto\x1a\x18internal/wire/peer.proto\x1a\x1binternal/wire/replica.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1dproto/tamp/v1/placement.proto\"\xc5\x01\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -958,7 +976,8 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12#\n" +
 	"\x04move\x18\x04 \x01(\v2\x0f.tamp.wire.MoveR\x04move\x12\x18\n" +
 	"\aprocess\x18\x05 \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05level\x18\x06 \x01(\rR\x05level\"\x11\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\x12!\n" +
+	"\fstored_level\x18\a \x01(\rR\vstoredLevel\"\x11\n" +
 	"\x0fIdentifyRequest\"P\n" +
 	"\aProcess\x12\x1d\n" +
 	"\n" +
@@ -977,9 +996,10 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"0\n" +
+	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"S\n" +
 	"\aReceipt\x12%\n" +
-	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\"\x91\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12!\n" +
+	"\ftakes_pieces\x18\x02 \x01(\bR\vtakesPieces\"\x91\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

@@ -69,6 +69,22 @@ func (b *AddressBook) Settle(address string, unixMs uint64) (moved bool) {
 	return true
 }
 
+// Reclaim makes this member's own move the latest again, if a peer knows a later one. It reports whether it did.
+func (b *AddressBook) Reclaim(known []*wire.Move) bool {
+	i := slices.IndexFunc(known, func(move *wire.Move) bool { return move.Member == b.self })
+	b.mu.Lock()
+	own := b.moves[b.self]
+	replaced := i >= 0 && own != nil && known[i].Number > own.Number
+	if replaced {
+		b.moves[b.self] = &wire.Move{Member: b.self, Address: own.Address, Number: known[i].Number + 1}
+	}
+	b.mu.Unlock()
+	if replaced {
+		b.changed()
+	}
+	return replaced
+}
+
 func (b *AddressBook) move(member uint64) *wire.Move {
 	b.mu.Lock()
 	defer b.mu.Unlock()

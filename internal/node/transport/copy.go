@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxChunkBytes = 1 << 20
+	// Each must arrive within the patience of a copy, even on a slow link.
+	maxChunkBytes = 128 << 10
 	// The member that is asked first looks for a running member of that name.
 	joinTimeout = identifyTimeout + time.Second
 )
@@ -37,7 +38,7 @@ func (t *Transport) CopySnapshot(ctx context.Context, from uint64, request *wire
 	defer cancel()
 	stall := time.AfterFunc(timing.CopyPatience, cancel)
 	defer stall.Stop()
-	request.Greeting = p.greeting
+	request.Greeting = p.greeting()
 	stream, err := wire.NewPeerClient(conn).CopySnapshot(ctx, request)
 	if err != nil {
 		return err

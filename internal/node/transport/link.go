@@ -31,6 +31,9 @@ const (
 	// time, keeps this process's own pauses from being blamed on the peer.
 	maxSilentPings = timing.SilentLinkPings
 
+	// A connection that falls silent may only have been too slow for a large message. If one of this many next attempts succeeds, it sends small pieces.
+	maxSlowAttempts = 3
+
 	minRedialWait = 10 * time.Millisecond
 	// A shorter outage, such as init or a restart, is not worth a warning.
 	reportOutageAfter = time.Second
@@ -117,8 +120,8 @@ func (l *link) discardQueue() {
 // An attempt that is refused says nothing about other connections, and their callers get the same refusal.
 func (l *link) run(ctx context.Context, failed func(broken bool)) {
 	wait, reported, lostAt := minRedialWait, "", time.Now()
-	for {
-		err := l.connect(ctx, func() {
+	for slowAttempts := 0; ; slowAttempts-- {
+		err := l.connect(ctx, slowAttempts > 0, func() {
 			if reported != "" {
 				l.logger.Info("peer is reachable")
 			}
@@ -129,6 +132,9 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		}
 		if wait == minRedialWait {
 			lostAt = time.Now()
+			if errors.Is(err, errSilent) {
+				slowAttempts = 1 + maxSlowAttempts
+			}
 		}
 		if silent := errors.Is(err, errSilent); silent || wait == minRedialWait {
 			failed(!silent)
@@ -150,7 +156,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 }
 
 // connect dials, and sends until the connection fails or falls silent.
-func (l *link) connect(ctx context.Context, accepted func()) error {
+func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
 	address := l.peer.address()
 	conn, err := l.peer.dial()
 	if err != nil {
@@ -164,17 +170,17 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 
 	var silentPings atomic.Int32
 	wg.Go(func() { cancel(l.watch(ctx, address, &silentPings)) })
+	var first *wire.Receipt
 	stream, err := wire.NewPeerClient(conn).Carry(ctx)
 	if err == nil {
 		// A failed Send says only EOF. Recv has the cause.
-		_ = stream.Send(&wire.Parcel{Greeting: l.peer.greeting, Lane: l.lane})
-		var first *wire.Receipt
+		_ = stream.Send(&wire.Parcel{Greeting: l.peer.greeting(), Lane: l.lane})
 		first, err = stream.Recv()
 		l.peer.addresses.learn(first.GetMoves()...)
 	}
 	if err == nil {
 		accepted()
-		wg.Go(func() { l.send(ctx, stream) })
+		wg.Go(func() { l.send(ctx, stream, slow && first.TakesPieces) })
 	}
 	for err == nil {
 		silentPings.Store(0)
@@ -207,10 +213,14 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 	}
 }
 
-func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
+func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient, slow bool) {
+	send := sendParcel
+	if slow {
+		send = sendSlowly
+	}
 	for {
 		for parcel := l.take(); parcel != nil; parcel = l.take() {
-			if sendParcel(stream.Send, parcel) != nil {
+			if send(stream.Send, parcel) != nil {
 				return
 			}
 		}

@@ -15,12 +15,25 @@ func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
 	if parcel.SizeVT() <= wire.MaxMessageBytes {
 		return send(parcel)
 	}
+	return sendPieces(send, parcel, maxParcelBytes)
+}
+
+// sendSlowly is sendParcel for a slow link. A receipt can follow each piece, so a link of 300 kbit/s does not seem silent.
+func sendSlowly(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
+	const pieceBytes = 32 << 10
+	if parcel.SizeVT() <= pieceBytes {
+		return send(parcel)
+	}
+	return sendPieces(send, parcel, pieceBytes)
+}
+
+func sendPieces(send func(*wire.Parcel) error, parcel *wire.Parcel, pieceBytes int) error {
 	data, err := parcel.MarshalVT()
 	if err != nil {
 		return err
 	}
 	left := len(data)
-	for piece := range slices.Chunk(data, maxParcelBytes) {
+	for piece := range slices.Chunk(data, pieceBytes) {
 		left -= len(piece)
 		if err := send(&wire.Parcel{Piece: piece, LastPiece: left == 0}); err != nil {
 			return err

@@ -67,12 +67,18 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 	case g.To != t.cfg.ID:
 		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
 			t.name(t.cfg.ID))
-	case g.Level == 0, t.cfg.StoredLevel != nil && g.Level < t.cfg.StoredLevel():
+	case g.Level == 0, g.Level < t.storedLevel():
 		return nil, status.Error(codes.FailedPrecondition, "that node has been upgraded, and cannot work with this release; stop this node, and upgrade it too")
+	case g.StoredLevel > wire.Level:
+		return nil, status.Error(codes.FailedPrecondition, "that node runs an earlier release than this cluster's; stop it, and upgrade it too")
 	case from == nil:
 		return nil, status.Errorf(codes.PermissionDenied, "member %d is not a peer of that node", g.From)
 	}
-	return t, t.admit(ctx, from, g)
+	err := t.admit(ctx, from, g)
+	if err == nil && t.cfg.RaiseLevel != nil {
+		err = t.cfg.RaiseLevel(g.StoredLevel)
+	}
+	return t, err
 }
 
 // Carry implements wire.PeerServer.
@@ -122,7 +128,7 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 		confirmed time.Time
 		pieces    assembly
 	)
-	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves()}
+	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves(), TakesPieces: true}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
 			confirmed = time.Now()

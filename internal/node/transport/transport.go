@@ -40,6 +40,8 @@ type Config struct {
 	Lost func(member uint64)
 	// StoredLevel, if set, gives the level of the member's data folder. A peer whose release knows less is refused.
 	StoredLevel func() uint32
+	// RaiseLevel, if set, stores a level that a peer has stored. So a folder that is new or old has it before it holds anything of that level.
+	RaiseLevel func(uint32) error
 }
 
 // Transport is the sending side of one member. Its methods are safe for concurrent use.
@@ -55,7 +57,8 @@ type Transport struct {
 }
 
 type peer struct {
-	greeting      *wire.Greeting
+	id            uint64
+	greeting      func() *wire.Greeting
 	addresses     *AddressBook
 	dial          func() (*grpc.ClientConn, error)
 	replica, door *link
@@ -95,7 +98,13 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	cfg := t.cfg
 	ctx, hangUp := context.WithCancel(t.ctx)
 	p := &peer{
-		greeting:  &wire.Greeting{ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process, Level: wire.Level},
+		id: m.Id,
+		greeting: func() *wire.Greeting {
+			return &wire.Greeting{
+				ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process,
+				Level: wire.Level, StoredLevel: t.storedLevel(),
+			}
+		},
 		addresses: cfg.Addresses,
 		dial:      func() (*grpc.ClientConn, error) { return Dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		hangUp:    hangUp,
@@ -109,6 +118,13 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	return p
 }
 
+func (t *Transport) storedLevel() uint32 {
+	if t.cfg.StoredLevel == nil {
+		return 0
+	}
+	return t.cfg.StoredLevel()
+}
+
 // allPeers returns the other members as they are now. The map never changes.
 func (t *Transport) allPeers() map[uint64]*peer { return *t.peers.Load() }
 
@@ -120,7 +136,7 @@ func (t *Transport) lost(member uint64, broken bool) {
 	}
 }
 
-func (p *peer) address() string { return p.addresses.Address(p.greeting.To) }
+func (p *peer) address() string { return p.addresses.Address(p.id) }
 
 func target(address string) string { return "passthrough:///" + address }
 

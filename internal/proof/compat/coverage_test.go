@@ -29,7 +29,7 @@ var leftOut = []protoreflect.FullName{
 	// This never reaches a disk.
 	"tamp.wire.Command.claim",
 	// A member in these states serves nothing until it has recovered.
-	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD",
+	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD", "tamp.wire.Identity.founding",
 	// A replica in the middle of a move serves nothing either. records_test.go freezes these, and the next two.
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// These matter only above level 1.

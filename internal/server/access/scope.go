@@ -28,6 +28,8 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 	switch r := request.(type) {
 	case *codec.Request, *tampv1.BatchRequest:
 		return nil // Their calls are confined one by one.
+	case *tampv1.ListAddressesRequest:
+		return nil // It names no table.
 	case *tampv1.RenewRequest, *tampv1.CommitRequest, *tampv1.ReleaseRequest, *tampv1.DeclineRequest:
 		return nil // These reach only the caller's own leases.
 	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.ListFilesRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest,

@@ -79,13 +79,11 @@ func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]*wir
 				"and with this cluster's release and --secrets", address, status.Convert(err).Message())
 		}
 		twin := slices.IndexFunc(nodes, func(other *wire.NodeDescription) bool { return other.Process == node.Process })
-		switch level := s.node.Status().StoredLevel; {
+		switch {
 		case twin >= 0:
 			return nil, conflict("%s and %s are the same node; give each once", addresses[twin], address)
 		case node.ClusterId != 0 && node.ClusterId != s.node.Genesis().ClusterId:
 			return nil, conflict("%s is a member of another cluster; a new node needs an empty data folder", address)
-		case node.Level < level:
-			return nil, conflict("%s runs a release that knows only level %d, and the cluster is at level %d; upgrade it first", address, node.Level, level)
 		}
 		nodes = append(nodes, node)
 	}
@@ -95,7 +93,10 @@ func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]*wir
 // memberFor returns the member that a node is or should become. A new one has no id yet.
 func (s *Service) memberFor(p *tampv1.Placement, address string, node *wire.NodeDescription) (*tampv1.Member, error) {
 	listed := s.memberAt(p, address)
-	switch {
+	// Shard 0's leader has answered this node, which has therefore stored at least that leader's level.
+	switch level := s.node.Status().StoredLevel; {
+	case node.Level < level:
+		return nil, fmt.Errorf("%s runs a release that knows only level %d, and the cluster is at level %d; upgrade it first", address, node.Level, level)
 	case node.Member != 0 && p.Member(node.Member) == nil:
 		return nil, fmt.Errorf("%s was added by a change that an override has lost; empty its data folder, and add it again", address)
 	case node.Member != 0:

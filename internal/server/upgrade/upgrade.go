@@ -11,8 +11,8 @@
 // logs it in the shards. It is safe against a crash at any step: the invariant holds after each, and running it again
 // repeats only what changes nothing. Once one shard has the level, the copying of the cluster record takes it to the rest.
 //
-// A member that loses its disk forgets its stored level. The others then refuse it if its release is too old, and it
-// stores the level again when it finds it in force.
+// A member that is new, or has lost its disk, lacks the stored level. The others refuse it if its release is too old.
+// Otherwise it stores theirs when they greet it, before it takes any message from them.
 //
 // A release that adds a level must keep three rules:
 //

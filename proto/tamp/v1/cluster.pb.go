@@ -1277,6 +1277,8 @@ type NodeStatus struct {
 	Balancer *BalancerStatus `protobuf:"bytes,150,opt,name=balancer,proto3" json:"balancer,omitempty"`
 	// The newest that this node knows. Unset before init.
 	Placement *Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Where the members are now. One that has moved is no longer at its address in the placement.
+	Addresses []string `protobuf:"bytes,143,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The replicas that are arriving or have departed. They are not among the shards.
 	Moving []*ShardStatus `protobuf:"bytes,141,rep,name=moving,proto3" json:"moving,omitempty"`
 	// As given to this process.
@@ -1491,6 +1493,13 @@ func (x *NodeStatus) GetBalancer() *BalancerStatus {
 func (x *NodeStatus) GetPlacement() *Placement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -2390,7 +2399,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe3\b\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x82\t\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2421,7 +2430,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"knownLevel\x12\"\n" +
 	"\fstored_level\x18\x98\x01 \x01(\rR\vstoredLevel\x124\n" +
 	"\bbalancer\x18\x96\x01 \x01(\v2\x17.tamp.v1.BalancerStatusR\bbalancer\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12-\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x1d\n" +
+	"\taddresses\x18\x8f\x01 \x03(\tR\taddresses\x12-\n" +
 	"\x06moving\x18\x8d\x01 \x03(\v2\x14.tamp.v1.ShardStatusR\x06moving\x12\x13\n" +
 	"\x04zone\x18\x8e\x01 \x01(\tR\x04zone\x12\x1d\n" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
