@@ -28,7 +28,7 @@ func TestAReadOfAShardWhoseOnlyHolderHasNotStartedIsUnavailable(t *testing.T) {
 		Placement: placed(1, &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}),
 	}))(t)
 	n.Await(t, "its replica to stand aside", func(s *tampv1.NodeStatus) bool { return len(s.Moving) == 1 })
-	must(peer.Gossip(t.Context(), &wire.PlacementGossip{ClusterId: 1, Member: 2, Placement: placed(2, &tampv1.Seat{Id: 1, Holder: 1})}))(t)
+	must(peer.Gossip(t.Context(), &wire.PlacementGossip{ClusterId: 1, Member: 3, Placement: placed(2, &tampv1.Seat{Id: 1, Holder: 1})}))(t)
 
 	_, err := n.GetTable(t.Context(), &tampv1.GetTableRequest{Table: "t"})
 	wantCode(t, err, codes.Unavailable)
