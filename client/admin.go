@@ -15,6 +15,7 @@ import (
 
 // CreateTable makes a table. It also succeeds if the table exists with this very spec.
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
+	defer c.blocks.forget(spec.GetName())
 	var table *tampv1.Table
 	// No table has this id, so the first request makes none, and only learns the last drop. A conflict after that means
 	// a newer drop, which may be of the very table that an unanswered try has made.

@@ -118,8 +118,8 @@ func (b *blocks) table(name string) *knownTable {
 	return t.(*knownTable)
 }
 
-// await waits for a table's call, and makes it if nobody has. The first waiter to wake gets its lease or its error,
-// and the others get neither.
+// await waits for a table's call, and makes it if nobody has. The first waiter to wake gets its lease, and the
+// others get nothing. Only the one that made the call gets its error, which may be older than the others' own calls.
 func (b *blocks) await(ctx context.Context, t *knownTable) (*Ingest, error) {
 	t.mu.Lock()
 	if t.claimed {
@@ -145,15 +145,16 @@ func (b *blocks) await(ctx context.Context, t *knownTable) (*Ingest, error) {
 		}
 		<-t.answered
 	}
+	err := answerError(t.answer)
+	if err != nil && first {
+		return nil, err
+	}
 	t.mu.Lock()
 	claimed := t.claimed
 	t.claimed = true
 	t.mu.Unlock()
-	if claimed {
+	if claimed || err != nil {
 		return nil, nil
-	}
-	if err := answerError(t.answer); err != nil {
-		return nil, err
 	}
 	ingest := &Ingest{Lease: &Lease{Lease: t.answer.GetLease(), parent: ctx, outlives: true}}
 	b.client.hold(ingest.Lease, b.client.now())

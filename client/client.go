@@ -105,6 +105,8 @@ type Client struct {
 type node struct {
 	address string
 	conn    *grpc.ClientConn
+	// received counts the bytes that have come from the node.
+	received *atomic.Int64
 	tampv1.TampClient
 }
 
@@ -188,8 +190,9 @@ func (config Config) dial(address string) (*node, error) {
 	if address == "" {
 		return nil, errors.New("a node's address is empty: give it as host:port")
 	}
+	received := new(atomic.Int64)
 	options := append([]grpc.DialOption{
-		grpc.WithTransportCredentials(directSockets{insecure.NewCredentials()}),
+		grpc.WithTransportCredentials(directSockets{insecure.NewCredentials(), received}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
@@ -201,26 +204,38 @@ func (config Config) dial(address string) (*node, error) {
 		// So does TCP's, on a connection to a machine that vanished. gRPC makes Timeout the socket's limit on
 		// unacknowledged bytes. Its pings are not wanted, and a server refuses them more often than every 5 minutes.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: 10 * time.Second}),
-	}, slices.Concat(config.Credential.dialOptions(), config.DialOptions)...)
+	}, slices.Concat(config.Credential.dialOptions(received), config.DialOptions)...)
 	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return nil, fmt.Errorf("address %q: %w", address, err)
 	}
-	return &node{address: address, conn: conn, TampClient: tampv1.NewTampClient(conn)}, nil
+	return &node{address: address, conn: conn, received: received, TampClient: tampv1.NewTampClient(conn)}, nil
 }
 
 // directSockets makes connections [socket.Direct] at their handshake. With a dialer of ours, gRPC would obey no
 // proxy setting and could not set the socket's limit on unacknowledged bytes.
 type directSockets struct {
 	credentials.TransportCredentials
+	received *atomic.Int64
+}
+
+type countedConn struct {
+	net.Conn
+	received *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
+	return n, err
 }
 
 func (d directSockets) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return d.TransportCredentials.ClientHandshake(ctx, authority, socket.Direct(conn))
+	return d.TransportCredentials.ClientHandshake(ctx, authority, countedConn{socket.Direct(conn), d.received})
 }
 
 func (d directSockets) Clone() credentials.TransportCredentials {
-	return directSockets{d.TransportCredentials.Clone()}
+	return directSockets{d.TransportCredentials.Clone(), d.received}
 }
 
 // roundPause is how long to hold back after this many failures in a row. Every node gets one prompt try.

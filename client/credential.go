@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -53,11 +54,11 @@ func (c *Credential) RoundTrip(request *http.Request) (*http.Response, error) {
 	return (&http.Transport{TLSClientConfig: c.tls.Clone(), DisableKeepAlives: true}).RoundTrip(request)
 }
 
-func (c *Credential) dialOptions() []grpc.DialOption {
+func (c *Credential) dialOptions(received *atomic.Int64) []grpc.DialOption {
 	if c == nil {
 		return nil
 	}
-	return []grpc.DialOption{grpc.WithTransportCredentials(directSockets{credentials.NewTLS(c.tls)}), grpc.WithPerRPCCredentials(c.bearer)}
+	return []grpc.DialOption{grpc.WithTransportCredentials(directSockets{credentials.NewTLS(c.tls), received}), grpc.WithPerRPCCredentials(c.bearer)}
 }
 
 // bearer is a function so that no formatting verb or encoder can reach the secret.

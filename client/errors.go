@@ -16,8 +16,8 @@ var (
 	ErrClosed = errors.New("the client is closed")
 	// ErrLeaseLost is the cause of a lease's context when the cluster has said that the lease is closed.
 	ErrLeaseLost = errors.New("the lease is lost")
-	// ErrCutOff means that a follower has not heard from the cluster for so long that its listing is no longer safe to rely on.
-	ErrCutOff = errors.New("the follower is cut off, and the files of its last listing may soon be deleted")
+	// ErrCutOff means that a follower or a snapshot has not heard from the cluster for so long that its listing is no longer safe to rely on.
+	ErrCutOff = errors.New("the reader is cut off, and the files of its last listing may soon be deleted")
 	// ErrListingBroken means that a streamed listing broke off and its version of the table is gone.
 	ErrListingBroken = errors.New("the listing broke off and the table has changed since; discard it and list again")
 )

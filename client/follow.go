@@ -83,7 +83,8 @@ func (f *Follower) update(ctx context.Context, wait time.Duration) (*tampv1.List
 	f.deleteDelay = time.Duration(answer.GetDeleteDelayMs()) * time.Millisecond
 	f.safeUntil.Store(new(asked.Add(f.deleteDelay)))
 	if answer.GetChangesOnly() {
-		answer = &tampv1.Listing{Table: answer.GetTable(), Cursor: answer.GetCursor(), Runs: applyChanges(f.listing.GetRuns(), answer)}
+		answer.Runs = applyChanges(f.listing.GetRuns(), answer)
+		answer.ChangesOnly, answer.Replaced = false, nil
 	}
 	f.listing = answer
 	return answer, nil

@@ -13,7 +13,7 @@ import (
 const closeWait = 2 * time.Second
 
 // Lease is a lease that the client keeps renewing, until its result has a verdict or it is released.
-// Only the cluster's word ends it: an outage, however long, does not.
+// Only the cluster's word ends an attempt or an ingest: an outage, however long, does not.
 type Lease struct {
 	// Lease is as granted: the token, the prefix, the table's spec and, for an attempt, the job.
 	*tampv1.Lease
@@ -36,6 +36,8 @@ type Lease struct {
 	older    *Lease
 	due      time.Duration
 	renewing atomic.Bool // A renewal is waiting for its answer.
+	// For a pin: the time until which its files are sure to stay.
+	safeUntil atomic.Int64
 }
 
 // Context ends when the lease does. If the cluster closed it, the cause is [ErrLeaseLost].
@@ -62,18 +64,30 @@ func (l *Lease) Progress() { l.progress.Add(1) }
 // Path returns the object key for a new file. The name may have letters, digits, '.', '_' and '-'.
 func (l *Lease) Path(name string) string { return l.GetPrefix() + name }
 
-func (l *Lease) interval() time.Duration {
-	return time.Duration(l.GetDurationMs()) * time.Millisecond / 3
-}
+func (l *Lease) duration() time.Duration { return time.Duration(l.GetDurationMs()) * time.Millisecond }
+
+func (l *Lease) interval() time.Duration { return l.duration() / 3 }
 
 // acquire asks for an ingest lease or a pin, and holds it in l. The lease outlives ctx.
 func (c *Client) acquire(ctx context.Context, request *tampv1.Call, l *Lease) error {
+	asked := c.now()
 	answer, err := c.insist(ctx, request)
-	if err == nil {
-		l.Lease, l.parent, l.outlives = answer.GetLease(), ctx, true
-		c.hold(l, c.now())
+	if err != nil {
+		return err
 	}
-	return err
+	l.Lease, l.parent, l.outlives = answer.GetLease(), ctx, true
+	if request.GetPin() != nil {
+		l.safeUntil.Store(int64(asked + max(l.duration(), time.Duration(l.GetDeleteDelayMs())*time.Millisecond)))
+		// A grant that was long in coming may be old, or new. Only a renewal tells.
+		if now := c.now(); now-asked > l.interval() {
+			if answer, err = c.insist(ctx, renewCall(&tampv1.RenewRequest{Token: l.GetToken()})); err != nil {
+				return err
+			}
+			l.renewed(answer, now)
+		}
+	}
+	c.hold(l, c.now())
+	return nil
 }
 
 // hold starts renewing a lease.

@@ -18,6 +18,8 @@ type Snapshot struct {
 	Runs []*tampv1.Run
 	// Backup is the id of the backup that the snapshot is of, if it was asked for one.
 	Backup string
+	// Sequences are the producers', if they were asked for.
+	Sequences []*tampv1.Sequence
 
 	ctx   context.Context
 	close func()
@@ -27,13 +29,16 @@ type Snapshot struct {
 //
 // A snapshot of a backup needs no pin. Its files stay until the backup expires, and then for the delete delay.
 func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
+	if request.GetSince() != "" {
+		return nil, &RefusedError{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: "a snapshot is of a whole version, so its request takes no since"}
+	}
 	if request.GetBackup() != "" {
 		listing, err := c.List(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		open, end := context.WithCancel(c.ctx)
-		return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), Backup: listing.GetBackup(), ctx: open, close: end}, nil
+		return snapshotOf(open, listing, end), nil
 	}
 	for {
 		pin := &Lease{}
@@ -43,7 +48,7 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 		listing, err := c.List(ctx, request)
 		// Another table may have taken the name since the pin.
 		if err == nil && listing.GetTable().GetId() == pin.GetTableId() {
-			return &Snapshot{Table: listing.GetTable(), Runs: listing.GetRuns(), ctx: pin.Context(), close: pin.handBack}, nil
+			return snapshotOf(pin.Context(), listing, pin.handBack), nil
 		}
 		pin.handBack()
 		if err != nil {
@@ -52,8 +57,13 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 	}
 }
 
+func snapshotOf(open context.Context, l *tampv1.Listing, end func()) *Snapshot {
+	return &Snapshot{Table: l.GetTable(), Runs: l.GetRuns(), Backup: l.GetBackup(), Sequences: l.GetSequences(), ctx: open, close: end}
+}
+
 // Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.
-// Files may be deleted from then on.
+// Files may be deleted from then on. The pin also counts as lost, with [ErrCutOff], once the cluster has been out of reach
+// for the length of a lease, and the snapshot is older than the delete delay.
 func (s *Snapshot) Context() context.Context { return s.ctx }
 
 // Close releases the pin.
@@ -85,29 +95,26 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 // visit's first error. The first part has the table. A listing that breaks off goes on through another node
 // if the table is still at that version, and otherwise ends with [ErrListingBroken].
 func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
-	var table *tampv1.Table
+	var first *identity
 	visited := prefix{seed: maphash.MakeSeed()}
 	return c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		skipped := prefix{seed: visited.seed}
 		err := receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
-			if head := part.GetTable(); table == nil {
-				table = head
-			} else if head != nil {
-				if head.GetId() != table.GetId() || head.GetVersion() != table.GetVersion() {
+			if first == nil {
+				first = new(identityOf(part))
+			} else {
+				if part.GetTable() != nil && identityOf(part) != *first {
 					return finalError{ErrListingBroken}
 				}
-				part.Table = nil
-			}
-			seen := min(visited.runs-skipped.runs, len(part.GetRuns()))
-			skipped.add(part.GetRuns()[:seen])
-			part.Runs = part.GetRuns()[seen:]
-			if part.GetTable() == nil && len(part.GetRuns()) == 0 {
-				return nil
+				part = skipped.skip(part, visited)
+				if len(part.GetRuns())+len(part.GetReplaced()) == 0 {
+					return nil
+				}
 			}
 			if skipped != visited {
 				return finalError{ErrListingBroken}
 			}
-			visited.add(part.GetRuns())
+			visited.add(part.GetRuns(), part.GetReplaced())
 			skipped = visited
 			if err := visit(part); err != nil {
 				return finalError{err}
@@ -121,20 +128,41 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 	})
 }
 
-// A prefix identifies the runs at the start of a listing. After an operator's override, one version can name two listings.
-type prefix struct {
-	seed maphash.Seed
-	runs int
-	sum  uint64
+// An identity is what two listings must share for one to go on where the other broke off.
+type identity struct {
+	table, version uint64
+	backup         string
+	changesOnly    bool
 }
 
-func (p *prefix) add(runs []*tampv1.Run) {
-	p.runs += len(runs)
+func identityOf(head *tampv1.Listing) identity {
+	return identity{head.GetTable().GetId(), head.GetTable().GetVersion(), head.GetBackup(), head.GetChangesOnly()}
+}
+
+// A prefix identifies the runs and spans at the start of a listing. After an operator's override, one version can name two listings.
+type prefix struct {
+	seed        maphash.Seed
+	runs, spans int
+	sum         uint64
+}
+
+func (p *prefix) add(runs []*tampv1.Run, spans []*tampv1.Span) {
+	p.runs, p.spans = p.runs+len(runs), p.spans+len(spans)
 	for _, run := range runs {
 		for _, f := range run.GetFiles() {
 			p.sum += maphash.String(p.seed, f.GetPath())
 		}
 	}
+	for _, s := range spans {
+		p.sum += maphash.Comparable(p.seed, [...]uint64{maphash.String(p.seed, s.GetPartition()), uint64(s.GetWindow()), s.GetFirst(), s.GetLast()})
+	}
+}
+
+// skip adds as much of a part as brings the prefix up to another, and returns the rest of its runs and spans.
+func (p *prefix) skip(part *tampv1.Listing, upTo prefix) *tampv1.Listing {
+	runs, spans := min(upTo.runs-p.runs, len(part.GetRuns())), min(upTo.spans-p.spans, len(part.GetReplaced()))
+	p.add(part.GetRuns()[:runs], part.GetReplaced()[:spans])
+	return &tampv1.Listing{Runs: part.GetRuns()[runs:], Replaced: part.GetReplaced()[spans:]}
 }
 
 // receiveAll makes a streaming call and passes on each response.

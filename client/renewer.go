@@ -61,18 +61,29 @@ func (r *renewer) collect() {
 
 func (r *renewer) due(now time.Duration) (calls []*call) {
 	for _, l := range r.leases {
+		if until := l.safeUntil.Load(); until != 0 && now >= time.Duration(until) {
+			// A reader that is cut off hears no verdict, while the cluster goes on without it.
+			l.drop(fmt.Errorf("%w: %w", ErrLeaseLost, ErrCutOff))
+			continue
+		}
 		if now < l.due || l.renewing.Swap(true) {
 			continue
 		}
 		l.due = now + l.interval()
-		calls = append(calls, newPatientCall(renewCall(&tampv1.RenewRequest{Token: l.GetToken(), Progress: l.progress.Load()}), l.renewed))
+		request := renewCall(&tampv1.RenewRequest{Token: l.GetToken(), Progress: l.progress.Load()})
+		calls = append(calls, newPatientCall(request, func(answer *tampv1.Answer) { l.renewed(answer, now) }))
 	}
 	return calls
 }
 
-func (l *Lease) renewed(answer *tampv1.Answer) {
+func (l *Lease) renewed(answer *tampv1.Answer, asked time.Duration) {
 	switch verdict := answer.GetVerdict(); verdict.GetKind() {
-	case tampv1.VerdictKind_VERDICT_KIND_RENEWED, tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED:
+	case tampv1.VerdictKind_VERDICT_KIND_RENEWED:
+		if until := l.safeUntil.Load(); until != 0 {
+			l.safeUntil.Store(max(until, int64(asked+l.duration())))
+		}
+		l.renewing.Store(false)
+	case tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED:
 		l.renewing.Store(false) // A refusal says nothing about the lease.
 	case tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED:
 		l.drop(nil)

@@ -14,6 +14,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// signBytes from a node are a sign of life. It is more than a connection's own housekeeping takes.
+const signBytes = 2 << 10
+
 // A try makes a plain call on one node. A streaming one calls heard for each response.
 type try func(ctx context.Context, n *node, heard func()) error
 
@@ -74,7 +77,7 @@ func (c *Client) retryListing(ctx context.Context, call try) error {
 
 func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 	var trouble error
-	patience := silenceLimit
+	patience, silences := silenceLimit, 0
 	n := c.inUseOr(c.preferred.Load())
 	for failures := 0; c.ctx.Err() == nil; {
 		// Once every node has failed, one without a leader gets ever longer to find one.
@@ -107,8 +110,11 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 		case !transient(err) && !stranger:
 			return unknownError(n.trouble(err), nil)
 		default:
-			if alive && errors.Is(err, errSilent) {
-				patience = min(2*patience, maxSilenceLimit) // Perhaps a large response on a slow link.
+			if errors.Is(err, errSilent) {
+				// A ping waits behind a large request on a slow link, so then every node seems dead.
+				if silences++; alive || silences >= len(c.nodes()) {
+					patience = min(2*patience, maxSilenceLimit)
+				}
 			}
 			trouble = n.trouble(err)
 			failures++
@@ -124,8 +130,8 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 
 // guard makes one try, and ends it if the node falls silent or has no leader. A call that is answered within a
 // ping's interval costs one timer. A slower one has the node's status asked for beside it, which tells a slow
-// call from a dead node. alive is false if the node gave no sign of life in this try. A node that has given none
-// is left after listingDoubtLimit, if next is set and answers a ping.
+// call from a dead node. Those answers wait behind a large response on a slow link, so its bytes count too. alive is false
+// if the node gave no sign of life in this try. A node that has given none is left after listingDoubtLimit, if next is set and answers a ping.
 func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration, next *node) (alive bool, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -142,10 +148,11 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 			}
 		}()
 		var signs int64
+		before := n.received.Load()
 		nextAnswers := make(chan struct{}, 1)
 		for silent := pingInterval; sleep(ctx, tick); silent += tick {
 			yieldTick()
-			if now := responses.Load() + statuses.Load(); now != signs {
+			if now := responses.Load() + statuses.Load() + (n.received.Load()-before)/signBytes; now != signs {
 				signs, silent = now, 0
 			} else if silent >= patience || signs == 0 && silent >= listingDoubtLimit && len(nextAnswers) > 0 {
 				end(errSilent)

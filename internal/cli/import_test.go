@@ -134,7 +134,16 @@ func TestSequencesAndRetentionOutliveAnExport(t *testing.T) {
 	r.expect("Imported 0 files", text, "import", "-")
 	r.expect(sequence(7), "", "export", "--unpaused")
 	r.expect(strings.Split(recent, "\n")[1], "", "export", "kept", "--unpaused")
-	r.expect(`has producer "p" at 7, not 9`, sequence(9), "import", "-")
+	r.expect("Imported 0 files", sequence(8), "import", "-")
+	c := servertest.Dial(t, r.address)
+	lease, err := c.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"})
+	if err == nil {
+		_, err = c.Commit(t.Context(), &tampv1.CommitRequest{Token: lease.Token, Producer: "p", Sequence: 9})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.expect(`has producer "p" at 9, not 10`, sequence(10), "import", "-")
 	r.expect("line 1: a sequence needs", sequence(0), "import", "-")
 }
 

@@ -111,6 +111,8 @@ func TestAFileIsIngestedListedAndCollectedOverHTTP(t *testing.T) {
 
 	expect(t, n, 400, "min_windw", "GET", table+"/files?min_windw=8", "")
 	expect(t, n, 400, "deleting_pause", "PATCH", table, `{"deleting_pause": true}`)
+	expect(t, n, 400, "the body names", "PATCH", table, `{"table": "other", "merging_paused": true}`)
+	expect(t, n, 200, name, "PATCH", table, fmt.Sprintf(`{"table": %q, "merging_paused": true}`, name))
 	expect(t, n, 404, "REFUSAL_CODE_NOT_FOUND", "GET", "/v1/tables/absent/files", "")
 	expect(t, n, 404, "no table", "DELETE", table, "")
 

@@ -1,5 +1,6 @@
 import contextlib
 import threading
+import time
 
 from ._errors import Error
 from ._nodes import Message, Nodes
@@ -17,12 +18,14 @@ class Grant:
 
 
 class Lease(Grant):
-    """A pin, renewed until it is closed. Only the cluster's word ends it: an outage does not."""
+    """A pin, renewed until it is closed. It counts as lost while the cluster is silent and its files may go."""
 
     def __init__(self, nodes: Nodes, path: str) -> None:
+        asked = time.monotonic()
         super().__init__(nodes.call("POST", path))
         # Why the cluster closed the lease, once it has.
-        self.lost: str | None = None
+        self._verdict: str | None = None
+        self._safe_until = asked + max(int(self.granted.get(f, 0)) for f in ("duration_ms", "delete_delay_ms")) / 1000
         self._nodes = nodes
         self._closed = threading.Event()
         threading.Thread(target=self._renew, name="tamp-lease", daemon=True).start()
@@ -31,19 +34,27 @@ class Lease(Grant):
     def closed(self) -> bool:
         return self._closed.is_set()
 
+    @property
+    def lost(self) -> str | None:
+        if self._verdict is None and time.monotonic() > self._safe_until:
+            return "the cluster has been out of reach for longer than a lease"
+        return self._verdict
+
     def _renew(self) -> None:
         duration = int(self.granted["duration_ms"]) / 1000
         wait = duration / 3
         while not self._closed.wait(wait):
             request = {"token": self.granted["token"], "progress": self.progress}
+            asked = time.monotonic()
             try:
                 verdict = self._nodes.call("POST", "/v1/renew", request, timeout=duration)
             except Error:
                 wait = duration / 30
                 continue
             if verdict["kind"] != "VERDICT_KIND_RENEWED":
-                self.lost = verdict["reason"] or "it expired"
+                self._verdict = verdict["reason"] or "it expired"
                 return
+            self._safe_until = max(self._safe_until, asked + duration)
             wait = duration / 3
 
     def close(self) -> None:

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -53,6 +54,18 @@ def test_other_rows_under_a_used_sequence_are_an_error(client: tamp.Client, even
         client.append(events, ROWS, producer="p", sequence=35, window=1)
     assert client.append(events, ROWS, producer="p", sequence=35).duplicate
     assert count(client, events) == 70
+
+
+def test_a_snapshot_whose_pin_cannot_be_renewed_is_lost_in_time(
+    client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.append(events, ROWS)
+    with client.snapshot(events) as snapshot, monkeypatch.context() as patch:
+        patch.setattr(client._nodes, "call", mock.Mock(side_effect=tamp.NoVerdictError("cut off")))
+        later = time.monotonic() + 601
+        patch.setattr("tamp._lease.time", mock.Mock(monotonic=lambda: later))
+        with pytest.raises(tamp.Error, match="out of reach"):
+            snapshot.dataset()
 
 
 def test_an_empty_batch_uses_up_its_sequence(client: tamp.Client, events: str) -> None:

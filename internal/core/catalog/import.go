@@ -42,7 +42,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	case t == nil || t.table != TableID(req.GetId()):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
-		if refusal := t.judgeSequences(req.GetSequences()); refusal != nil {
+		if refusal := c.judgeSequences(t, req.GetSequences()); refusal != nil {
 			return refusal
 		}
 		outcome.Table = t.Info()

@@ -143,6 +143,9 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
 		m.lease.Revision = l.table.revision
 	}
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
+		m.lease.DeleteDelayMs = c.Settings().GetDeleteDelayMs()
+	}
 	if j := l.job; j != nil {
 		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = uint64(j.ID), j.attempts, j.mayDropTombstones
 		m.job.CutKeys, m.job.Merge = j.part.GetCutKeys(), uint64(j.merge.ID())

@@ -95,6 +95,9 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 		p.first = p.recent
 	}
 	c.touch(t)
+	if c.AtLevel2() {
+		c.raiseVersion(t) // A version has one set of sequences, even if this result has no rows.
+	}
 	t.setProducer(strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
 }
 
@@ -118,11 +121,13 @@ func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
 }
 
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
-func (t *Table) judgeSequences(sequences []*tampv1.Sequence) *wire.Outcome {
+func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
 	for _, s := range sequences {
-		last := t.Sequence(s.GetProducer())
-		if s.GetLast() > last && (last > 0 || t.lastPosition != Position(t.importedRuns)) {
+		p, _ := t.producers.Get(s.GetProducer())
+		// A sequence that only an import has set has no summary, and is no sign of a writer.
+		last, committed := p.sequence, p.recent != "" || (p.sequence > 0 && !c.AtLevel2())
+		if s.GetLast() > last && (committed || t.lastPosition != Position(t.importedRuns)) {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"the table is in use, and has producer %q at %d, not %d: import into a new table", s.GetProducer(), last, s.GetLast())
 		}

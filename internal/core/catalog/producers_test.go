@@ -131,6 +131,21 @@ func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
 	c.wantVerdict(t, "a replay of the next step", c.step(2, "a", withDigests(2)), duplicateKind)
 }
 
+func TestAnImportRaisesASequenceThatOnlyImportsHaveSet(t *testing.T) {
+	c := newBackedUp()
+	raise := func(last uint64) *tampv1.Refusal {
+		req := &tampv1.ImportRequest{Table: "t", Id: rules.MaxShards, Sequences: []*tampv1.Sequence{{Producer: "p", Last: last}}}
+		return c.do(&wire.Command{Op: &wire.Command_Import{Import: req}}).GetRefusal()
+	}
+	if first, fresh := raise(1), raise(2); first != nil || fresh != nil {
+		t.Fatalf("the first manifest got %v, and the fresh one %v", first, fresh)
+	}
+	c.wantVerdict(t, "an empty batch", c.step(3, "", nil), committedKind)
+	if raise(4) == nil || c.Table("t").Sequence("p") != 3 {
+		t.Error("an import raised the sequence of a producer that has written")
+	}
+}
+
 func TestAReplayIsComparedWithTheFirstAndTheRecentCommits(t *testing.T) {
 	const last = rememberedCommits + 5
 	c := newBackedUp()

@@ -12,7 +12,6 @@ import (
 
 const (
 	defaultWait = 30 * time.Second
-	longestWait = 60 * time.Second
 	// Long enough for a failure to be logged, and for every door to hear of the retry.
 	leaveJobsFor = 200 * time.Millisecond
 )
@@ -44,7 +43,7 @@ func (d *Door) park(s *Session, call Call) {
 	claim.Session, claim.Call = s.nonce, call.ID
 	wait := defaultWait
 	if ms := claim.GetPoll().GetWaitMs(); ms > 0 {
-		wait = time.Duration(min(ms, uint64(longestWait.Milliseconds()))) * time.Millisecond
+		wait = time.Duration(ms) * time.Millisecond
 	}
 	formats, cuts, tables := claim.GetPoll().GetFormats(), claim.GetPoll().GetHonoursCuts(), claim.GetPoll().GetTables()
 	i := slices.IndexFunc(s.idle, func(group *slots) bool {

@@ -22,6 +22,8 @@ const (
 	MaxCommitFiles = 10_000
 	// MaxReplacedCells is the most cells that one commit replaces.
 	MaxReplacedCells = 10_000
+	// MaxWaitMs is the longest wait of a poll or a follower.
+	MaxWaitMs = 60_000
 	// MaxBackupsKept is the most backups that the settings may keep.
 	MaxBackupsKept = 1000
 

@@ -90,6 +90,7 @@ func checkPoll(req *tampv1.PollRequest) error {
 		return errors.New("the poll names no format")
 	}
 	err := cmp.Or(atMost("the number of formats", len(req.GetFormats()), maxFormats),
+		atMost("the wait, in ms,", req.GetWaitMs(), MaxWaitMs),
 		checkText("the worker's name", req.GetWorker(), maxLabelBytes), checkText("the build", req.GetBuild(), maxLabelBytes),
 		checkText("the prefix of tables", req.GetTables(), maxLabelBytes))
 	for _, format := range req.GetFormats() {

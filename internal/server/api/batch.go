@@ -1,17 +1,31 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const maxBatchCalls = 10_000
+const (
+	maxBatchCalls = 10_000
+	// A client takes 32 MiB in one message. The rest is for the refusals of leases that do not fit.
+	maxBatchAnswerBytes = 30 << 20
+	// A lease has its table's spec, with up to 64 KiB of options.
+	maxLeaseBytes = 72 << 10
+	// A verdict or a refusal may quote its request, so its reason is cut to this.
+	maxBatchReasonBytes = 2 << 10
+	// With room for fewer leases than this, no more are asked for.
+	minLeasesPerStep = 16
+)
 
 // Batch implements tampv1.TampServer.
 func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.BatchResponse, error) {
@@ -24,8 +38,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	}
 	caller := access.CallerOf(ctx)
 	answers := make([]*tampv1.Answer, len(req.Calls))
-	var calls []door.Call
-	var places []int // Where each of calls has its answer.
+	var leases, others []door.Call
 	for i, c := range req.Calls {
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
@@ -35,20 +48,58 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 			answers[i] = &tampv1.Answer{Refusal: refusal}
 			continue
 		}
-		call.ID = uint64(len(calls))
-		calls, places = append(calls, call), append(places, i)
+		call.ID = uint64(i)
+		if c.GetBeginIngest() != nil || c.GetPin() != nil {
+			leases = append(leases, call)
+		} else {
+			others = append(others, call)
+		}
 	}
-	if len(calls) > 0 {
-		outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
-		if err != nil {
+	// No call is made whose answer might not fit, so leases are taken in steps, for as long as there is room.
+	room := maxBatchAnswerBytes - (len(req.Calls)-len(leases))*maxBatchReasonBytes // They are not all known yet.
+	for len(others)+len(leases) > 0 && room >= minLeasesPerStep*maxLeaseBytes {
+		step := leases[:min(len(leases), room/maxLeaseBytes)]
+		calls := slices.SortedFunc(slices.Values(slices.Concat(others, step)), func(a, b door.Call) int { return cmp.Compare(a.ID, b.ID) })
+		if err := s.answerCalls(ctx, calls, answers); err != nil {
 			return nil, err
 		}
-		for i, outcome := range outcomes {
-			answers[places[i]] = door.AnswerOf(outcome, new(catalog.InputEncoder))
-			answers[places[i]].Id = 0
+		others, leases, room = nil, leases[len(step):], maxBatchAnswerBytes
+		for _, answer := range answers {
+			cutReason(answer)
+			room -= answer.SizeVT()
 		}
 	}
+	for _, call := range leases {
+		answers[call.ID] = &tampv1.Answer{Refusal: wire.Throttle(1, "the batch's answer has no room for this lease: ask again").Refusal}
+	}
+	for _, answer := range answers {
+		cutReason(answer)
+	}
 	return &tampv1.BatchResponse{Answers: answers}, nil
+}
+
+// answerCalls puts each call's answer at the index that is its id. It changes the ids.
+func (s *Service) answerCalls(ctx context.Context, calls []door.Call, answers []*tampv1.Answer) error {
+	places := make([]uint64, len(calls))
+	for i := range calls {
+		places[i], calls[i].ID = calls[i].ID, uint64(i)
+	}
+	outcomes, err := s.exchange(ctx, ownerOf(ctx), calls)
+	for i, outcome := range outcomes {
+		answers[places[i]] = door.AnswerOf(outcome, new(catalog.InputEncoder))
+		answers[places[i]].Id = 0
+	}
+	return err
+}
+
+func cutReason(answer *tampv1.Answer) {
+	cut := func(reason string) string { return strings.ToValidUTF8(reason[:maxBatchReasonBytes], "") }
+	if reason := answer.GetVerdict().GetReason(); len(reason) > maxBatchReasonBytes {
+		answer.Verdict.Reason = cut(reason)
+	}
+	if reason := answer.GetRefusal().GetReason(); len(reason) > maxBatchReasonBytes {
+		answer.Refusal.Reason = cut(reason)
+	}
 }
 
 // checkCall routes one of a session's or a batch's calls, unless it is malformed or not the caller's to make.

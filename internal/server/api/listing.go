@@ -10,12 +10,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
-	maxFollowWaitMs = 60_000
 	// A waiting follower reads again this often. No signal comes from a replica that is cut off, or
 	// whose catalog a snapshot has replaced.
 	followRecheck = time.Second
@@ -63,8 +63,8 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	if err != nil {
 		return update, settings, badRequest(err)
 	}
-	if req.WaitMs > maxFollowWaitMs {
-		return update, settings, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, maxFollowWaitMs))
+	if req.WaitMs > rules.MaxWaitMs {
+		return update, settings, badRequest(fmt.Errorf("the wait is %d ms, and the limit is %d", req.WaitMs, rules.MaxWaitMs))
 	}
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {

@@ -30,6 +30,8 @@ type input struct {
 	io.ReadCloser
 	query url.Values
 	body  []byte
+	// table is the one that the body named. The path's takes its place.
+	table string
 }
 
 type inputKey struct{}
@@ -57,6 +59,9 @@ type strictConn struct{ grpc.ClientConnInterface }
 func (c strictConn) Invoke(ctx context.Context, method string, args, reply any, options ...grpc.CallOption) error {
 	if err := checkRead(ctx); err != nil {
 		return err
+	}
+	if given := ctx.Value(inputKey{}).(*input).table; given != "" && given != tableOf(args) {
+		return status.Errorf(codes.InvalidArgument, "the body names table %q, and the path %q", given, tableOf(args))
 	}
 	return c.ClientConnInterface.Invoke(ctx, method, args, reply, options...)
 }
@@ -97,8 +102,17 @@ func (j *strictJSON) NewDecoder(r io.Reader) runtime.Decoder {
 		if !json.Valid(body) {
 			return fmt.Errorf("the body is not one JSON value: %w", json.Unmarshal(body, new(json.RawMessage)))
 		}
-		return j.Unmarshal(body, v)
+		err := j.Unmarshal(body, v)
+		in.table = tableOf(v)
+		return err
 	})
+}
+
+func tableOf(request any) string {
+	if named, ok := request.(interface{ GetTable() string }); ok {
+		return named.GetTable()
+	}
+	return ""
 }
 
 // strictQuery refuses unknown parameters, and those that the path or the body already gives.

@@ -329,6 +329,8 @@ type Lease struct {
 	Job *Job `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
 	// A pin holds only the table with this id, not a later one of the same name.
 	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// For a pin: the cluster's delete delay. Its files stay for so long after it was asked for, even if it is lost.
+	DeleteDelayMs uint64 `protobuf:"varint,7,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
 	// For an ingest: the table's revision.
 	Revision uint64 `protobuf:"varint,60,opt,name=revision,proto3" json:"revision,omitempty"`
 	// For a block: how many tokens follow its own.
@@ -409,6 +411,13 @@ func (x *Lease) GetJob() *Job {
 func (x *Lease) GetTableId() uint64 {
 	if x != nil {
 		return x.TableId
+	}
+	return 0
+}
+
+func (x *Lease) GetDeleteDelayMs() uint64 {
+	if x != nil {
+		return x.DeleteDelayMs
 	}
 	return 0
 }
@@ -1429,7 +1438,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xd1\x02\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xf9\x02\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1437,7 +1446,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12(\n" +
 	"\x05table\x18\x04 \x01(\v2\x12.tamp.v1.TableSpecR\x05table\x12\x1e\n" +
 	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1a\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\x12&\n" +
+	"\x0fdelete_delay_ms\x18\a \x01(\x04R\rdeleteDelayMs\x12\x1a\n" +
 	"\brevision\x18< \x01(\x04R\brevision\x12!\n" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +

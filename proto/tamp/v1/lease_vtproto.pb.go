@@ -146,6 +146,11 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.DeleteDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteDelayMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TableId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableId))
 		i--
@@ -1104,6 +1109,9 @@ func (m *Lease) SizeVT() (n int) {
 	if m.TableId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableId))
 	}
+	if m.DeleteDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteDelayMs))
+	}
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
@@ -1797,6 +1805,25 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TableId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteDelayMs", wireType)
+			}
+			m.DeleteDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeleteDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,47 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestABatchCarriesOutOnlyWhatItsAnswerHasRoomFor(t *testing.T) {
+	n := oneNode(t)
+	wide := &tampv1.TableSpec{Name: "wide", Format: "f", FormatOptions: strings.Repeat("x", 60<<10)}
+	must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: wide}))(t)
+	first := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"}))(t).Token
+	var calls []*tampv1.Call
+	for range 1000 {
+		calls = append(calls, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "wide"}}})
+	}
+	calls = append(calls, &tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: first}}})
+	answers := must(n.Batch(t.Context(), &tampv1.BatchRequest{Calls: calls}, grpc.MaxCallRecvMsgSize(32<<20)))(t).Answers
+
+	granted := uint64(0)
+	for _, answer := range answers[:1000] {
+		if answer.Lease != nil {
+			granted++
+		} else if answer.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+			t.Fatal(answer)
+		}
+	}
+	next := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"}))(t).Token
+	if issued := next.Counter - first.Counter - 1; granted < 400 || issued != granted {
+		t.Errorf("the batch gave %d leases, and the shard issued %d", granted, issued)
+	}
+	if verdict := answers[1000].GetVerdict(); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+		t.Errorf("the commit behind the leases got %v", answers[1000])
+	}
+}
+
+func TestAPollThatWouldWaitTooLongIsRefused(t *testing.T) {
+	n := oneNode(t)
+	ingest(t, n, "t", 1, nil)
+	_, err := n.Poll(t.Context(), &tampv1.PollRequest{Formats: []string{"f"}, WaitMs: 60_001})
+	wantCode(t, err, codes.InvalidArgument)
+}
