@@ -42,6 +42,8 @@ type cursor struct {
 	started bool
 	// code has the run's previous row as its base.
 	code code
+	// held is what the budget has for its large buffers.
+	held int64
 }
 
 // source is what the cursors of one merge share.
@@ -55,6 +57,7 @@ type source struct {
 	keys KeyRange
 	// windowBytes is the most that is taken from a request at a time.
 	windowBytes int64
+	budget      *budget
 }
 
 // fetch gets the run's next file from the store, or sets done.

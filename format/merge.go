@@ -62,11 +62,11 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 		return nil
 	}
 	m.windowBytes = windowFor(len(runs))
-	release, err := m.task.ReserveMemory(m.ctx, readingBytes(runs))
-	if err != nil {
+	m.budget = &budget{ctx: m.ctx, task: m.task}
+	defer m.budget.close()
+	if err := m.budget.grow(readingBytes(runs), 0); err != nil {
 		return err
 	}
-	defer release()
 	// Among equal keys the first cursor comes first: the newest, which hides the rest, or in an
 	// append-only table the oldest, which keeps rows in the order of their arrival.
 	cursors := make([]cursor, len(runs))

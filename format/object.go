@@ -49,6 +49,7 @@ type object struct {
 	// partial is set if only some of the file will be read. leastBytes is the smallest request.
 	partial                 bool
 	leastBytes, windowBytes int64
+	hold                    func(bytes int64) error
 
 	mu sync.Mutex
 	// windows has the most recently used last.
@@ -82,15 +83,15 @@ func (w *window) endRequest() {
 
 // openObject fetches a small file, or the end of a large one, where formats keep their footers.
 // If only part of the file will be read, it is not checked against its checksum.
-func (s *source) openObject(file *tampv1.File, partial bool) (*object, error) {
-	o := &object{task: s.task, ctx: s.ctx, file: file, size: int64(file.Bytes), partial: partial, leastBytes: minWindow, windowBytes: s.windowBytes}
+func (c *cursor) openObject(file *tampv1.File, partial bool) (*object, error) {
+	o := &object{task: c.task, ctx: c.ctx, file: file, size: int64(file.Bytes), partial: partial, leastBytes: minWindow, windowBytes: c.windowBytes, hold: c.hold}
 	if o.size <= 0 {
 		return nil, o.blame(errors.New("its declared size is not that of any file"))
 	}
 	var err error
 	if partial {
 		o.leastBytes = seekBytes
-	} else if o.verifier, err = s.task.NewVerifier(s.ctx, file); err != nil {
+	} else if o.verifier, err = c.task.NewVerifier(c.ctx, file); err != nil {
 		return nil, err
 	}
 	tail := &window{unread: o.size}

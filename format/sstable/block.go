@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/klauspost/compress/s2"
+
+	"github.com/quarrystone/tamp/format"
 )
 
 // Blocks are usually some kilobytes, but hold whole rows.
@@ -30,10 +32,21 @@ type blockBuffer struct{ stored, plain []byte }
 
 func resized(buffer []byte, n int) []byte { return slices.Grow(buffer[:0], n)[:n] }
 
+// hold asks a merge's budget for buffers that are larger than usual.
+func (t *table) hold(bytes int) error {
+	if budgeted, ok := t.file.(format.Budgeted); ok && bytes > maxPooledBytes {
+		return budgeted.Hold(int64(bytes))
+	}
+	return nil
+}
+
 // readBlock returns a block's contents, checked and decompressed. They last until the buffer is used again.
 func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) {
 	if at.Length > maxBlockBytes || at.Offset > uint64(t.size) || at.Offset+at.Length+block.TrailerLen > uint64(t.size) {
 		return nil, fmt.Errorf("it names a block of %d bytes at %d, which is too large or beyond its end", at.Length, at.Offset)
+	}
+	if err := t.hold(int(at.Length)); err != nil {
+		return nil, err
 	}
 	buffer.stored = resized(buffer.stored, int(at.Length)+block.TrailerLen)
 	if err := t.readAt(buffer.stored, int64(at.Offset)); err != nil {
@@ -60,6 +73,9 @@ func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) 
 	}
 	if n < 0 || n > limit {
 		return nil, unsupported("it has a block of %d bytes, and the limit is %d", n, limit)
+	}
+	if err := t.hold(len(stored) + n); err != nil {
+		return nil, err
 	}
 	buffer.plain = resized(buffer.plain, n)
 	if method == block.SnappyCompressionIndicator {

@@ -32,7 +32,8 @@ func (b *blockBuilder) add(key []byte, trailerLength int, trailer uint64, value 
 	own := key[shared:]
 	b.lastKey = append(b.lastKey[:shared], own...)
 
-	out := slices.Grow(b.bytes, 3*binary.MaxVarintLen32+len(own)+trailerBytes+len(value))
+	// The spare bytes are for the end of a block with one large row, which would otherwise be copied.
+	out := slices.Grow(b.bytes, 3*binary.MaxVarintLen32+len(own)+trailerBytes+len(value)+32)
 	out = out[:cap(out)]
 	if shared|(len(own)+trailerLength)|len(value) < 0x80 {
 		out[at], out[at+1], out[at+2] = byte(shared), byte(len(own)+trailerLength), byte(len(value))

@@ -210,3 +210,15 @@ func TestRangeDeletionsThatNoPropertyCountsAreRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALaterFileOfARunDoesNotGiveAnOutputItsFilter(t *testing.T) {
+	e := newEngine(t, engines["bloom"])
+	must(0, e.Set([]byte("m"), nil, pebble.NoSync))
+	e.flush(t)
+	e.runs[0].Files = slices.Concat(written(t, e.store, spec, format.Row{Key: []byte("a")}).Files, e.runs[0].Files)
+	var wrong error
+	if e.properties(t, must(e.merge(t))).FilterPolicyName == "" {
+		wrong = errors.New("the output has no filter, though an input has")
+	}
+	known.Bug(t, wrong)
+}

@@ -81,6 +81,10 @@ type readable struct {
 }
 
 func (r *readable) ReadAt(_ context.Context, p []byte, offset int64) error {
+	// Pebble has taken this buffer already, and takes another to decompress it.
+	if err := r.table.hold(2 * len(p)); err != nil {
+		return err
+	}
 	return r.table.readAt(p, offset)
 }
 

@@ -128,7 +128,7 @@ func New() *Sorter {
 	return s
 }
 
-// Add copies a row, whose key and value are each under 1 GiB.
+// Add copies a row, whose key is within [format.MaxKeyBytes] and whose value is under 2 GiB.
 func (s *Sorter) Add(cell uint32, row *format.Row) error {
 	b := &s.filling
 	b.entries = append(b.entries, entry{cell: cell, offset: uint32(len(b.data))})
@@ -176,37 +176,47 @@ func (s *Sorter) Sorted(visit func(cell uint32, row *format.Row) error) error {
 	if err := s.writing.Wait(); err != nil {
 		return spillError(err)
 	}
-	var sources []func() (record, error)
+	var sources []source
 	var start int64
 	for _, end := range s.ends {
-		sources = append(sources, readRecords(io.NewSectionReader(s.file, start, end-start)))
+		sources = append(sources, &spilled{from: bufio.NewReaderSize(io.NewSectionReader(s.file, start, end-start), 64<<10)})
 		start = end
 	}
 	var row format.Row
-	return merge(append(sources, s.filling.next), func(r record) error {
+	return merge(append(sources, &s.filling), func(r record) error {
 		row = format.Row{Key: r.key(), Value: r[r.keyEnd():], Deleted: r.deleted()}
 		return visit(r.cell(), &row)
 	})
 }
 
-// readRecords returns a function that gives the next record, which is valid until the following call.
-func readRecords(from io.Reader) func() (record, error) {
-	buffered := bufio.NewReaderSize(from, 64<<10)
-	var r record
-	return func() (record, error) {
-		header, err := buffered.Peek(headerBytes)
-		if err != nil {
-			return nil, err
-		}
-		size := record(header).size()
-		r = slices.Grow(r[:0], size)[:size]
-		_, err = io.ReadFull(buffered, r)
-		return r, err
+// A source gives sorted records. Only the one that is visited has its value in memory, since values may be large and sources many.
+type source interface {
+	// next returns the next record, at least as far as its key.
+	next() (record, error)
+	// whole returns all of that record, in spare if it has to be read.
+	whole(head record, spare *record) (record, error)
+}
+
+func (*batch) whole(head record, _ *record) (record, error) { return head, nil }
+
+type spilled struct{ from *bufio.Reader }
+
+func (s *spilled) next() (record, error) {
+	header, err := s.from.Peek(headerBytes)
+	if err != nil {
+		return nil, err
 	}
+	return s.from.Peek(record(header).keyEnd())
+}
+
+func (s *spilled) whole(head record, spare *record) (record, error) {
+	*spare = slices.Grow((*spare)[:0], head.size())[:head.size()]
+	_, err := io.ReadFull(s.from, *spare)
+	return *spare, err
 }
 
 // merge visits the records of sorted sources in order. Of equal ones, the earlier source's come first.
-func merge(sources []func() (record, error), visit func(record) error) error {
+func merge(sources []source, visit func(record) error) error {
 	type head struct {
 		record
 		source int
@@ -220,7 +230,7 @@ func merge(sources []func() (record, error), visit func(record) error) error {
 	// The heads are kept in falling order, so that the next to visit is the last.
 	var heads []head
 	advance := func(source int) error {
-		r, err := sources[source]()
+		r, err := sources[source].next()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -235,10 +245,15 @@ func merge(sources []func() (record, error), visit func(record) error) error {
 			return err
 		}
 	}
+	var spare record
 	for len(heads) > 0 {
 		first := heads[len(heads)-1]
 		heads = heads[:len(heads)-1]
-		if err := visit(first.record); err != nil {
+		r, err := sources[first.source].whole(first.record, &spare)
+		if err != nil {
+			return spillError(err)
+		}
+		if err := visit(r); err != nil {
 			return err
 		}
 		if err := advance(first.source); err != nil {

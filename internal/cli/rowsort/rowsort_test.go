@@ -55,3 +55,23 @@ func TestAMissingTemporaryFolderIsNamed(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestMergingHoldsOneLargeValueAtATime(t *testing.T) {
+	const rows, valueBytes = 40, 1 << 20
+	s := New()
+	defer s.Close()
+	s.batchBytes = valueBytes
+	for i := range rows {
+		if err := s.Add(0, &format.Row{Key: []byte{byte(i)}, Value: make([]byte, valueBytes)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	buffers := map[*byte]bool{}
+	err := s.Sorted(func(_ uint32, row *format.Row) error {
+		buffers[&row.Value[0]] = true
+		return nil
+	})
+	if err != nil || len(buffers) > 2 {
+		t.Errorf("%d values took %d buffers: %v", rows, len(buffers), err)
+	}
+}
