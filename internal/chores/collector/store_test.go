@@ -57,7 +57,7 @@ func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {
 	proxy.ModifyResponse = func(r *http.Response) error {
 		switch name := path.Base(r.Request.URL.Path); {
 		case name == "damaged" && r.Request.Method == http.MethodGet:
-			r.Body.Close()
+			_ = r.Body.Close()
 			r.Body = io.NopCloser(strings.NewReader("abd"))
 		case name == "unsummed":
 			maps.DeleteFunc(r.Header, func(header string, _ []string) bool { return strings.HasPrefix(header, "X-Amz-Checksum") })
