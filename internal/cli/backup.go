@@ -256,7 +256,7 @@ func missingFiles(s *backup.Survey) error {
 type backupDeleteCmd struct {
 	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
 	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
-	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although its cluster may then delete files that the manifest names."`
+	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although a cluster may then delete files that the manifest names."`
 	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
 	vaultFlags
 	connectFlags
@@ -278,6 +278,12 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 	if len(infos) == 0 {
 		return fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
 	}
+	// Clearing away a cluster's backups must not depend on giving up an export.
+	var kept []backup.Info
+	if whole := c.Backup != infos[0].ID.String(); whole && !c.Exported && slices.ContainsFunc(infos, func(in backup.Info) bool { return !in.Exported }) {
+		kept = slices.DeleteFunc(slices.Clone(infos), func(in backup.Info) bool { return !in.Exported })
+		infos = slices.DeleteFunc(infos, func(in backup.Info) bool { return in.Exported })
+	}
 	for _, in := range infos {
 		if len(in.RestoredAs) > 0 && !c.Restored {
 			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
@@ -287,19 +293,31 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 			return fmt.Errorf(`nothing was deleted: a table is being restored from %s; finish that, end it with "tamp table restore --cancel", or add --restored`, in.ID)
 		}
 		if in.Exported && !c.Exported {
-			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster from deleting the manifest's files; "+
-				"once nothing reads them, or that cluster can never run again, add --exported", in.ID)
+			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster, and any that is restored from it, from deleting the manifest's files; "+
+				"keep it until nothing reads them, and then add --exported", in.ID)
 		}
 	}
 	if c.Backup != infos[0].ID.String() && !c.Yes {
 		return fmt.Errorf("nothing was deleted: this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
 			c.Backup, plural(len(infos), "backup"), infos[len(infos)-1].ID)
 	}
+	// The record of a deletion is a new object. A damaged backup cannot say how to encrypt it, and may still be deleted.
+	for _, in := range slices.Backward(infos) {
+		if c.StoreEndpoint == "" {
+			break
+		}
+		if saved, err := vault.Load(ctx, in, 0); err == nil && vault.EncryptAs(saved.Settings()) == nil {
+			break
+		}
+	}
 	for _, in := range infos {
 		if err := vault.Delete(ctx, in); err != nil {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
+	}
+	for _, in := range kept {
+		fmt.Fprintf(out.stdout, "Kept %s, which was exported. Delete it once nothing reads the manifest's files.\n", in.ID)
 	}
 	return nil
 }

@@ -107,6 +107,9 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	var files uint64
 	for shard := range in.Shards {
 		state, err := vault.Load(ctx, in, shard)
+		if err == nil {
+			err = vault.EncryptAs(state.Settings())
+		}
 		if err != nil {
 			return fmt.Errorf("the manifest is incomplete: %w", err)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/server/api"
+	"github.com/quarrystone/tamp/internal/server/home"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -73,6 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer self.Close()
+	copied := home.IsCopy(cfg.Node.DataDir)
 	n, err := node.Open(cfg.Node)
 	if err != nil {
 		return err
@@ -82,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 		certificate.Expiry, certificate.File = cfg.Secrets.Expiry()
 	}
 	service := api.New(n, certificate)
+	service.CopiedFolder.Store(copied)
 	handler, err := newHandler(n, service, self)
 	if err != nil {
 		return errors.Join(err, n.Close())
@@ -112,6 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { _ = web.Serve(httpSide) })
 	collecting, stopCollecting := context.WithCancel(ctx)
 	serving.Go(func() { collect(collecting, n, service, log) })
+	serving.Go(func() { settleHome(collecting, n, service, cfg.Node.DataDir, log) })
 	serving.Go(func() { sec.run(collecting) })
 	serving.Go(func() { service.Watch(collecting) })
 	serving.Go(func() { announceExpiry(collecting, certificate, log) })

@@ -179,7 +179,7 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 			now.unheld = append(now.unheld, namedFiles{in.ID, v.filesOf(saved)})
 		}
 	}
-	exports, err := stamp.Records{Store: vault.store, Root: vault.root, Cluster: c.genesis.GetClusterId()}.RelatedExports(ctx, c.id)
+	exports, err := vault.records(c.genesis.GetClusterId()).RelatedExports(ctx, c.id)
 	if err != nil {
 		return nil, err
 	}

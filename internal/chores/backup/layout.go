@@ -23,6 +23,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -83,6 +85,9 @@ type Store interface {
 type Vault struct {
 	store Store
 	root  string
+	// How the store was opened, if by Open.
+	config  *tampv1.Store
+	options []s3store.Option
 }
 
 // Open returns the vault of a cluster with these settings. It sends no request.
@@ -91,16 +96,37 @@ func Open(settings *tampv1.Settings, options ...s3store.Option) (*Vault, error) 
 	if err != nil {
 		return nil, err
 	}
-	return NewVault(store, settings), nil
+	v := NewVault(store, settings)
+	v.config, v.options = settings.GetStore(), options
+	return v, nil
 }
 
 // NewVault returns the vault of a cluster with these settings, in a store that is already open.
 func NewVault(store Store, settings *tampv1.Settings) *Vault {
-	return &Vault{store, cmp.Or(settings.GetRoot(), "tamp")}
+	return &Vault{store: store, root: cmp.Or(settings.GetRoot(), "tamp")}
 }
 
 // Close ends idle connections.
 func (v *Vault) Close() { v.store.Close() }
+
+// EncryptAs makes a vault that was opened with no encryption ask for that of a backup's settings, as a bucket's policy may demand.
+func (v *Vault) EncryptAs(saved *tampv1.Settings) error {
+	if v.config == nil || v.config.GetEncryption() != "" || saved.GetStore().GetEncryption() == "" {
+		return nil
+	}
+	config := proto.CloneOf(v.config)
+	config.Encryption, config.EncryptionKey = saved.GetStore().GetEncryption(), saved.GetStore().GetEncryptionKey()
+	store, err := s3store.Open(config, v.options...)
+	if err == nil {
+		v.store.Close()
+		v.store, v.config = store, config
+	}
+	return err
+}
+
+func (v *Vault) records(cluster uint64) stamp.Records {
+	return stamp.Records{Store: v.store, Root: v.root, Cluster: cluster}
+}
 
 func (v *Vault) folder() string { return v.root + "/backups/" }
 
@@ -316,7 +342,7 @@ func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
 // ConfirmExport follows ClaimForExport. It waits until the backup's cluster would notice a rollback that took the claim, and
 // reports false if that cluster does not seem to be running.
 func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) (bool, error) {
-	stamped, err := stamp.Records{Store: v.store, Root: v.root, Cluster: id.Cluster}.AwaitStamp(ctx, env)
+	stamped, err := v.records(id.Cluster).AwaitStamp(ctx, env)
 	if err != nil {
 		return false, err
 	}

@@ -126,7 +126,7 @@ func (v *Vault) restore(ctx context.Context, id ID, genesis *tampv1.Genesis, sha
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Restore(genesis); err != nil {
+	if err := cmp.Or(v.EncryptAs(c.Settings()), c.Restore(genesis)); err != nil {
 		return nil, err
 	}
 	return c.Freeze(), v.claim(ctx, id, restoredName(genesis.GetClusterId()))

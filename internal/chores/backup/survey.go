@@ -74,6 +74,24 @@ func (s *Survey) add(t *catalog.Table, sizes map[string]uint64) {
 	})
 }
 
+// Lack returns a file that a complete backup names and the store lacks, or "". Unlike Survey, it holds one shard at a time and lists no more than it must.
+func (v *Vault) Lack(ctx context.Context, in Info) (string, error) {
+	for shard := range in.Shards {
+		c, err := v.Load(ctx, in, shard)
+		if err != nil {
+			return "", err
+		}
+		sizes := map[string]uint64{}
+		for t := range c.TablesAfter(0) {
+			new(Survey).add(t, sizes)
+		}
+		if missing, err := v.missing(ctx, sizes); err != nil || len(missing) > 0 {
+			return append(missing, "")[0], err
+		}
+	}
+	return "", nil
+}
+
 // missing looks for the files that still have a size in sizes. An imported one may lie outside the root.
 func (v *Vault) missing(ctx context.Context, sizes map[string]uint64) ([]string, error) {
 	maps.DeleteFunc(sizes, func(_ string, size uint64) bool { return size == 0 })

@@ -6,7 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -22,6 +24,8 @@ type Survivors struct {
 	sizes map[string]uint64
 	// Every catalog has heard of the backups up to this number.
 	heardOf uint64
+	// Those of shard 0, if it is among them.
+	stamps *wire.Stamps
 }
 
 // NewSurvivors starts with no catalog.
@@ -35,9 +39,28 @@ func (s *Survivors) Add(c *catalog.Catalog) {
 		s.settings = c.Settings()
 	}
 	s.heardOf = min(s.heardOf, c.Backups().GetLast())
+	if c.Shard() == catalog.BackupShard {
+		s.stamps = c.Stamps()
+	}
 	for t := range c.TablesAfter(0) {
 		new(Survey).add(t, s.sizes)
 	}
+}
+
+// objectToStamps looks for signs that the cluster has gone on without these disks.
+func (s *Survivors) objectToStamps(ctx context.Context, v *Vault) (string, error) {
+	if s.stamps == nil {
+		return "", nil
+	}
+	records := v.records(s.cluster)
+	if left, err := records.Left(ctx, s.settings.GetStoreAccepted()); left || err != nil {
+		return `the surviving disks are older than a move of the store, and so may be older than the newest backup. ` +
+			`A restore from the new store loses less: see "tamp backup list --store-endpoint"`, err
+	}
+	if runs, err := records.StillRuns(ctx, chores.Machine{}, s.stamps); runs || err != nil {
+		return "the cluster is still running elsewhere, and stamps the store. These disks are copies, or are cut off from it, and would delete its files", err
+	}
+	return "", nil
 }
 
 // Objection says why the catalogs should not be used, and what to do instead. It is empty if nothing speaks against them.
@@ -50,6 +73,9 @@ func (s *Survivors) Objection(ctx context.Context) (string, error) {
 		return "", err
 	}
 	defer v.Close()
+	if objection, err := s.objectToStamps(ctx, v); objection != "" || err != nil {
+		return objection, err
+	}
 	backups, err := v.List(ctx)
 	if err != nil {
 		return "", err

@@ -167,3 +167,42 @@ func TestARecordThatTheStoreLosesIsWrittenAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRecordsAreWrittenInTheMinuteAfterAColdStart(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		// The first release has marked a table, and kept no record.
+		c.stop()
+		c.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", DeletingPaused: new(true), Exported: new(true)}}})
+		c.apply(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}})
+		c.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}})
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot()).settled()
+		if records, _ := c.store.List(c.Context(), "tamp/exports/", ""); len(records) != 1 {
+			t.Errorf("the store has %v", records)
+		}
+	})
+}
+
+func TestAnOverrideFromBeforeAMoveWaitsForTheNewStore(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.must(c.records().NoteLeft(c.Context(), 2))
+		c = c.override(c.snapshot())
+		time.Sleep(time.Minute)
+		c.wantTrouble("moved to another store")
+		c.acceptStore()
+		time.Sleep(time.Minute)
+		c.wantTrouble("")
+	})
+}
+
+func TestACopyDeletesNothingAfterItsPause(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		var step *wire.StampStep
+		c.look(func(state *catalog.Catalog) { step = stamp.CopiedStep(state.Stamps()) })
+		c.must(c.Stamp(c.Context(), step))
+		c.merge()
+		c.wantAfterAWhile(kept, files...)
+		c.acceptStore()
+		c.wantAfterAWhile(deleted, files...)
+	})
+}

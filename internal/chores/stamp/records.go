@@ -130,15 +130,17 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 		return err
 	}
 	own := s.records(store, v)
-	s.reconciledAt = s.env.Now()
 	if err := own.noteOrigin(ctx, s.id, from); err != nil {
 		return err
 	}
 	if err := s.share(ctx, own, v, exports, exportsFolder, func(r Records) string { return r.exports(s.id) }); err != nil {
 		return err
 	}
-	if err := s.share(ctx, own, v, revocations, revocationsFolder, Records.revocations); err != nil || s.id != catalog.BackupShard || v.current {
+	if err := s.share(ctx, own, v, revocations, revocationsFolder, Records.revocations); err != nil {
 		return err
+	}
+	if s.reconciledAt = s.env.Now(); s.id != catalog.BackupShard || v.current {
+		return nil
 	}
 	return putEmpty(ctx, store, fmt.Sprintf("%s/lineages/%08x", own.Root, v.firstIncarnation))
 }

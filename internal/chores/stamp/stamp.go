@@ -108,7 +108,17 @@ func (v *view) take(c *catalog.Catalog) {
 var (
 	errMissing = errors.New("the store lacks the last stamp that was written to it, so it is empty, rolled back or another one")
 	errForeign = errors.New("the store has a stamp that this cluster did not write, so a copy of the cluster is running or has run")
+	// Only an operator ends this one, so its text is kept in the log and must not change.
+	errCopied = errors.New("the data folders were copied, so this may be a copy of the cluster, whose original needs the files in the store")
 )
+
+// CopiedStep returns the step that stops a shard which was started from copies of its folders, or nil if it has logged that.
+func CopiedStep(stamps *wire.Stamps) *wire.StampStep {
+	if stamps.GetTrouble() == errCopied.Error() {
+		return nil
+	}
+	return &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: stamps.GetWritten(), Trouble: errCopied.Error()}
+}
 
 // A stamp is wire.Stamp in a form that can be compared. The zero stamp is none.
 type stamp struct{ counter, random uint64 }
@@ -163,12 +173,29 @@ func (r Records) AwaitStamp(ctx context.Context, env chores.Env) (bool, error) {
 	return false, ctx.Err()
 }
 
+// Stamped reports whether the store has anything that the cluster's shard 0 has written to know it by.
+func (r Records) Stamped(ctx context.Context) (bool, error) {
+	page, err := r.Store.List(ctx, r.stamps(catalog.BackupShard), "")
+	return len(page) > 0, err
+}
+
+// StillRuns reports whether a cluster that knows of later stamps than these of shard 0 is running. If the store has such stamps, it waits for another.
+func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stamps) (bool, error) {
+	found, err := r.list(ctx, catalog.BackupShard)
+	if err != nil || len(found) == 0 || found[len(found)-1].counter <= max(known.GetWritten().GetCounter(), known.GetNamed().GetCounter()) {
+		return false, err
+	}
+	return r.AwaitStamp(ctx, env)
+}
+
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.
 func (v view) judge(found []stamp) error {
 	written, named := stampOf(v.stamps.GetWritten()), stampOf(v.stamps.GetNamed())
 	switch {
 	case v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted():
 		return nil
+	case v.stamps.GetTrouble() == errCopied.Error():
+		return errCopied
 	case v.lostHistory:
 		// Later stamps are those of the lost history, which may have removed this one.
 		if written.counter > 0 && !slices.ContainsFunc(found, func(s stamp) bool { return s.counter >= written.counter }) {
@@ -187,6 +214,22 @@ func (v view) judge(found []stamp) error {
 		return errMissing
 	}
 	return nil
+}
+
+// judgeLeft objects to a store that the cluster left in the history that an override lost.
+func (s *Stamper) judgeLeft(ctx context.Context, v view) (trouble, err error) {
+	if !v.lostHistory || v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted() {
+		return nil, nil
+	}
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return nil, err
+	}
+	left, err := s.records(store, v).Left(ctx, v.settings.GetStoreAccepted())
+	if left {
+		trouble = ErrLeft
+	}
+	return trouble, err
 }
 
 // errMoving means that stamps were written all the while, so that no listing could be judged.
@@ -211,6 +254,9 @@ func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
 	for range maxLooks {
 		found, err := s.list(ctx, v)
 		trouble := v.judge(found)
+		if err == nil && trouble == nil {
+			trouble, err = s.judgeLeft(ctx, v)
+		}
 		if err != nil || trouble == nil {
 			return v, found, err
 		}
@@ -254,8 +300,11 @@ func (s *Stamper) interval() time.Duration {
 
 func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	var v view
-	if err := s.shard.Inspect(ctx, v.take); err != nil || !s.due(v) {
+	if err := s.shard.Inspect(ctx, v.take); err != nil {
 		return idleRest, err
+	}
+	if !s.due(v) {
+		return idleRest, s.reconcileAfterColdStart(ctx, v)
 	}
 	s.hurried.Store(false)
 	v, found, err := s.look(ctx, v)
@@ -279,6 +328,18 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 		return idleRest, err
 	}
 	return idleRest, s.reconcile(ctx, v, &wire.StampStep{})
+}
+
+// reconcileAfterColdStart does not wait for the next stamp. After an upgrade from the first release, the store has no records.
+func (s *Stamper) reconcileAfterColdStart(ctx context.Context, v view) error {
+	if !v.coldStart || v.settings.GetStore().GetEndpoint() == "" || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
+		return nil
+	}
+	v, _, err := s.look(ctx, v)
+	if err != nil {
+		return err
+	}
+	return s.reconcile(ctx, v, &wire.StampStep{})
 }
 
 // start begins a series of stamps: the shard's first, or one after a loss of history or an operator's decision.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -33,6 +34,9 @@ const (
 
 // Service implements tampv1.TampServer.
 type Service struct {
+	// CopiedFolder is what NodeStatus says of the data folder.
+	CopiedFolder atomic.Bool
+
 	tampv1.UnimplementedTampServer
 	node         *node.Node
 	store        roster.Connection

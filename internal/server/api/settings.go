@@ -47,9 +47,18 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		}
 		req.Settings.Revision = seen.Revision
 	}
+	var before *tampv1.Settings
+	if req.GetSettings().GetStoreAccepted() != 0 {
+		if before, err = s.Configure(ctx, &tampv1.ConfigureRequest{}); err != nil {
+			return nil, err
+		}
+	}
 	decided, err := s.command(ctx, change)
 	if err != nil {
 		return nil, err
+	}
+	if before != nil {
+		s.noteLeft(ctx, before, decided.GetCluster().GetSettings())
 	}
 	newest, err := s.CopyClusterRecord(ctx, decided.GetCluster())
 	if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ import (
 
 // A call waits this long for the store before it tells its client to try another node.
 const storeTimeout = 10 * time.Second
+
+// A move waits only this long for the store that it leaves.
+const oldStoreTimeout = 2 * time.Second
 
 // OpenStore returns this node's one client of the store.
 func (s *Service) OpenStore(config *tampv1.Store) (*s3store.Store, error) {
@@ -53,14 +57,53 @@ func (s *Service) record(ctx context.Context, what string, note func(context.Con
 	if err != nil {
 		return err
 	}
-	store, err := s.OpenStore(settings.GetStore())
+	records, err := s.recordsIn(settings)
 	if err == nil {
-		err = note(ctx, stamp.Records{Store: store, Root: settings.GetRoot(), Cluster: s.node.Genesis().GetClusterId()})
+		err = note(ctx, records)
+	}
+	if err == nil {
+		err = s.checkOwnStore(ctx, records)
 	}
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "%s holds, but an override could undo it until the store has a record; repeat it until it succeeds: %v", what, err)
 	}
 	return nil
+}
+
+func (s *Service) recordsIn(settings *tampv1.Settings) (stamp.Records, error) {
+	store, err := s.OpenStore(settings.GetStore())
+	return stamp.Records{Store: store, Root: settings.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}, err
+}
+
+// checkOwnStore fails if a record may have gone to the wrong store. If nothing shows that yet, the shard writes it again later.
+func (s *Service) checkOwnStore(ctx context.Context, records stamp.Records) error {
+	if trouble := s.storeTrouble(ctx); trouble != "" {
+		return errors.New(trouble)
+	}
+	stamped, err := records.Stamped(ctx)
+	if err == nil && !stamped {
+		return errors.New("the store has no stamp of this cluster, so it is empty or another one")
+	}
+	return err
+}
+
+// storeTrouble returns why this node's replica of shard 0, if it has one, takes the store for the wrong one.
+func (s *Service) storeTrouble(ctx context.Context) (trouble string) {
+	_ = s.node.Inspect(ctx, catalog.BackupShard, func(c *catalog.Catalog) { trouble = c.Stamps().GetTrouble() })
+	return trouble
+}
+
+// noteLeft follows a change of settings that may have moved the store. It does its best, since an old store may be gone for good.
+func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings) {
+	if before.GetStore().GetEndpoint() == after.GetStore().GetEndpoint() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), oldStoreTimeout)
+	defer cancel()
+	if old, err := s3store.Open(before.GetStore()); err == nil {
+		defer old.Close()
+		_ = stamp.Records{Store: old, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}.NoteLeft(ctx, after.GetStoreAccepted())
+	}
 }
 
 func (s *Service) recordExport(ctx context.Context, table *tampv1.Table) error {
@@ -129,7 +172,8 @@ func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings, checked 
 		return err.Error(), nil //nolint:nilerr // It is the caller's mistake.
 	}
 	defer store.Close()
-	stored, err := backup.NewVault(store, moved).List(ctx)
+	vault, firstLook := backup.NewVault(store, moved), len(checked) == 0
+	stored, err := vault.List(ctx)
 	if err != nil {
 		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
 	}
@@ -156,7 +200,57 @@ func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings, checked 
 			return fmt.Sprintf("%s lacks the newest backup, of %s", endpoint, newest.Time().Format(time.RFC3339)), nil
 		}
 	}
+	// Commits wait for the second look, and change no backup.
+	if !firstLook {
+		return "", nil
+	}
+	lack, err := s.findLackOfBackups(ctx, vault, stored)
+	if err != nil {
+		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
+	}
+	if lack != "" {
+		lack = endpoint + " lacks " + lack
+	}
+	return lack, nil
+}
+
+// findLackOfBackups names a backup that the present store offers and a new one does not, or a file of the newest backup or
+// of a claimed one. It returns "" if there is none.
+func (s *Service) findLackOfBackups(ctx context.Context, vault *backup.Vault, stored []backup.Info) (string, error) {
+	genesis := s.node.Genesis()
+	stored = slices.DeleteFunc(stored, func(in backup.Info) bool { return !in.Complete() })
+	for _, old := range s.presentBackups(ctx) {
+		copied := func(in backup.Info) bool { return in.ID == old.ID && (in.Claimed() || !old.Claimed()) }
+		if old.Complete() && (old.ID.Cluster == genesis.GetClusterId() || old.ID.String() == genesis.GetRestoredFrom()) && !slices.ContainsFunc(stored, copied) {
+			return fmt.Sprintf("backup %s, or its marks", old.ID), nil
+		}
+	}
+	stored = slices.DeleteFunc(stored, func(in backup.Info) bool { return in.ID.Cluster != genesis.GetClusterId() })
+	for i, in := range stored {
+		if i < len(stored)-1 && !in.Claimed() {
+			continue
+		}
+		if file, err := vault.Lack(ctx, in); file != "" || err != nil {
+			return fmt.Sprintf("files of backup %s, such as %s", in.ID, file), err
+		}
+	}
 	return "", nil
+}
+
+// presentBackups returns none if the store is down, which may be the reason for a move.
+func (s *Service) presentBackups(ctx context.Context) []backup.Info {
+	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	settings, err := s.currentSettings(ctx)
+	if err != nil {
+		return nil
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err != nil {
+		return nil
+	}
+	infos, _ := backup.NewVault(store, settings).List(ctx)
+	return infos
 }
 
 type tableVersion struct {

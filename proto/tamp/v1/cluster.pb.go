@@ -1285,6 +1285,10 @@ type NodeStatus struct {
 	Zone string `protobuf:"bytes,142,opt,name=zone,proto3" json:"zone,omitempty"`
 	// True while this node's door rations new ingests, because their leaders are short of CPU.
 	Rationing bool `protobuf:"varint,180,opt,name=rationing,proto3" json:"rationing,omitempty"`
+	// True for a while after this node has started on a copy of a data folder.
+	CopiedFolder bool `protobuf:"varint,197,opt,name=copied_folder,json=copiedFolder,proto3" json:"copied_folder,omitempty"`
+	// The time by this node's wall clock.
+	UnixMs int64 `protobuf:"varint,198,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
 	RationedCallsWaiting uint64 `protobuf:"varint,181,opt,name=rationed_calls_waiting,json=rationedCallsWaiting,proto3" json:"rationed_calls_waiting,omitempty"`
 	RationedCalls        uint64 `protobuf:"varint,182,opt,name=rationed_calls,json=rationedCalls,proto3" json:"rationed_calls,omitempty"`
@@ -1523,6 +1527,20 @@ func (x *NodeStatus) GetRationing() bool {
 		return x.Rationing
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCopiedFolder() bool {
+	if x != nil {
+		return x.CopiedFolder
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetRationedCallsWaiting() uint64 {
@@ -2399,7 +2417,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x82\t\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc2\t\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2434,7 +2452,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\taddresses\x18\x8f\x01 \x03(\tR\taddresses\x12-\n" +
 	"\x06moving\x18\x8d\x01 \x03(\v2\x14.tamp.v1.ShardStatusR\x06moving\x12\x13\n" +
 	"\x04zone\x18\x8e\x01 \x01(\tR\x04zone\x12\x1d\n" +
-	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x125\n" +
+	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x12$\n" +
+	"\rcopied_folder\x18\xc5\x01 \x01(\bR\fcopiedFolder\x12\x18\n" +
+	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
 	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
 	"\bResource\x12\x12\n" +

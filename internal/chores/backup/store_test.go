@@ -1,0 +1,165 @@
+package backup_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// front returns another address of the store. A request goes on unless answer reports that it has answered.
+func (r *rig) front(answer func(http.ResponseWriter, *http.Request) bool) string {
+	target, err := url.Parse(r.Settings.Store.Endpoint)
+	must(r.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if !answer(w, req) {
+			proxy.ServeHTTP(w, req)
+		}
+	}))
+	r.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (r *rig) objectionTo(id string) string {
+	parsed, err := backup.ParseID(id)
+	must(r.t, err)
+	in, err := r.vault.FindComplete(r.ctx, parsed)
+	must(r.t, err)
+	disk, err := r.vault.Load(r.ctx, in, catalog.BackupShard)
+	must(r.t, err)
+	survivors := backup.NewSurvivors(parsed.Cluster)
+	survivors.Add(disk)
+	objection, err := survivors.Objection(r.ctx)
+	must(r.t, err)
+	return objection
+}
+
+func TestAnOverrideIsRefusedIfTheClusterHasGoneOnElsewhere(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("backup", "create")
+	id := r.tamp("backup", "create")
+	// A busy machine may delay a stamp for longer than the check waits.
+	r.await("an objection while the cluster runs", func() bool { return strings.Contains(r.objectionTo(id), "still running") })
+	moved := r.front(func(http.ResponseWriter, *http.Request) bool { return false })
+	r.await("the old store to note a move", func() bool {
+		r.tamp("config", "set", "--store-endpoint", r.Settings.Store.Endpoint)
+		r.tamp("config", "set", "--store-endpoint", moved)
+		return r.objectsUnder("tamp/stamps/"+id[:16]+"/left-") > 0
+	})
+	if objection := r.objectionTo(id); !strings.Contains(objection, "older than a move of the store") {
+		t.Errorf("the objection is %q", objection)
+	}
+}
+
+func TestAMoveIsRefusedIfABackupOrItsFilesAreLeftBehind(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	other, err := local.Start(r.ctx, local.Config{Nodes: 1, Shards: 1, Credentials: r.Credentials, Settings: &tampv1.Settings{Root: "unused"}, StoreArgs: []string{"--no-sync"}})
+	must(t, err)
+	defer other.Close()
+	target, err := s3store.Open(other.Settings.Store)
+	must(t, err)
+	copyUnder := func(prefix string) {
+		must(t, r.store.Walk(r.ctx, prefix, func(object s3store.Entry) {
+			// A receipt may go meanwhile.
+			if body, err := r.store.Get(r.ctx, object.Path, 0, object.Bytes); err == nil {
+				must(t, target.PutStream(r.ctx, object.Path, body, object.Bytes))
+			}
+		}))
+	}
+	r.write(r.createTables(1), 1)
+	r.tamp("backup", "create")
+	newest, file := r.tamp("backup", "create"), r.stored()[0]
+	r.tamp("table", "drop", "t0", "--yes")
+	move := []string{"config", "set", "--store-endpoint", other.Settings.Store.Endpoint}
+
+	copyUnder("tamp/backups/" + newest)
+	r.wantFailure("lacks ", move...)
+	copyUnder("tamp/backups/")
+	r.wantFailure(file, move...)
+	copyUnder(file)
+	r.tamp(move...)
+}
+
+func TestARevocationIsNotAcknowledgedInAnEmptyStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	must(t, r.Client.CreateCredential(r.ctx, "leaked", tampv1.Role_ROLE_ADMIN, client.NewSecret()))
+	r.tamp("backup", "create")
+	r.Store.Kill()
+	must(t, os.Rename(r.Store.DataDir, r.Store.DataDir+".unmounted"))
+	must(t, r.Store.Start(r.ctx))
+	_, err := servertest.Dial(t, r.Addresses()[0]).RevokeCredential(r.ctx, &tampv1.RevokeCredentialRequest{Name: "leaked"})
+	if err == nil || !strings.Contains(err.Error(), "repeat it") {
+		t.Errorf("the revocation gave %v", err)
+	}
+}
+
+func TestClearingAClustersBackupsKeepsAnExportedOne(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	exported := r.tamp("backup", "create")
+	r.tamp("export", "--backup", exported)
+	r.tamp("backup", "create")
+	if said := r.tamp("backup", "delete", exported[:16], "--restored", "--yes"); !strings.Contains(said, "Kept "+exported) {
+		t.Errorf("it said %q", said)
+	}
+	r.awaitBackups(exported)
+	r.wantFailure("keep it until nothing reads them", "backup", "delete", exported[:16], "--restored", "--yes")
+}
+
+func TestABackupsMarksAskForItsEncryption(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("config", "set", "--store-encryption", "AES256")
+	id := r.tamp("backup", "create")
+	strict := r.front(func(w http.ResponseWriter, req *http.Request) bool {
+		denied := req.Method == http.MethodPut && req.Header.Get("X-Amz-Server-Side-Encryption") == ""
+		if denied {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return denied
+	})
+	r.tamp("export", "--backup", id, "--store-endpoint", strict)
+	r.tamp("init", servertest.StartNode(t).Address, "--restore", id, "--store-endpoint", strict)
+	r.tamp("backup", "delete", id, "--restored", "--exported", "--store-endpoint", strict)
+}
+
+func TestACopyOfTheDataFoldersWaitsForAnOperator(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 1})
+	r.tamp("backup", "create")
+	for i, node := range r.Nodes {
+		r.await("the folder to be marked", func() bool {
+			_, err := os.Stat(node.DataDir + "/home")
+			return err == nil
+		})
+		must(t, node.Stop())
+		must(t, os.RemoveAll(r.MarkerDir(i)))
+		must(t, os.Mkdir(r.MarkerDir(i), 0o700))
+		must(t, os.Rename(node.DataDir, node.DataDir+".original"))
+		must(t, os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
+	}
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	troubled := func() bool {
+		ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+		defer cancel()
+		said, _ := run(ctx, "", "status")
+		return strings.Contains(said, "the data folders were copied")
+	}
+	r.await("the copy to find itself out", troubled)
+	r.wantFailure("the data folders were copied", "backup", "create")
+	r.tamp("config", "set", "--accept-store")
+	r.tamp("backup", "create")
+}

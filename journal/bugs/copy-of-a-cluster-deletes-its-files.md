@@ -1,0 +1,17 @@
+# A copy of the data folders deleted the original's files
+
+**Found** by models: in the history, and then on real processes, by rehearsing an upgrade and an override on copies.
+
+**How it showed.** Stamps stop a copy only if its original goes on stamping. A copy deleted live files a minute after its start if the original was stopped, or ran the first release, which writes none.
+An override on a copy of one folder began a new series of stamps, so it was the original that stopped.
+
+**Fix.** A data folder has a file that records its own time of birth, which no copying tool keeps. For an earlier release's folder, a file that was changed before it was made gives the copy away.
+If most members are on copies at a cold start, each shard logs a trouble that only `--accept-store` ends. An override is refused if the store has later stamps than the disks, and gets another within 9 s.
+
+**What is left.** An image of a whole disk is the same in every way that a program can see, so one that runs while its original is stopped passes for a restart. So does a copy of an earlier release's folder that keeps no times.
+
+**Cost.** After moving all the folders by copying, an operator must accept the store. An override from a stale disk takes 9 s more.
+
+**Tests.** `TestACopyOfTheDataFoldersWaitsForAnOperator`, `TestACopyDeletesNothingAfterItsPause`, `TestAnOverrideIsRefusedIfTheClusterHasGoneOnElsewhere`, and those of `internal/server/home`.
+
+**Rejected.** Going by the machine's id or the addresses: a rescheduled container would stop backups. Going by one member's folder: that is also an old disk, or a member's move.
