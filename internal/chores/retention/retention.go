@@ -1,5 +1,5 @@
 // Package retention moves tables' cutoffs on as the wall clock moves. It is the only part of Tamp that
-// lets a wall clock remove data, so it trusts the clock only close to the last cutoff that was logged.
+// lets a wall clock remove data, so it trusts the clock only close to the last cutoff that was logged, and only as far as others bear it out.
 package retention
 
 import (
@@ -90,7 +90,7 @@ type Shard interface {
 }
 
 // Run moves a shard's cutoffs whenever this node leads it, until ctx ends.
-func Run(ctx context.Context, shard Shard, log *slog.Logger) {
+func Run(ctx context.Context, shard Shard, clock *Clock, log *slog.Logger) {
 	var warned time.Time
 	for rest := restPerVisit; ; {
 		select {
@@ -102,7 +102,7 @@ func Run(ctx context.Context, shard Shard, log *slog.Logger) {
 			shard.SetStalled(0)
 			continue
 		}
-		visits, err := pass(ctx, shard, time.Now())
+		visits, err := confirmedPass(ctx, shard, clock, time.Now())
 		rest = time.Duration(visits) * restPerVisit
 		if err != nil && ctx.Err() == nil && time.Since(warned) >= warningInterval {
 			warned = time.Now()
@@ -111,8 +111,25 @@ func Run(ctx context.Context, shard Shard, log *slog.Logger) {
 	}
 }
 
-// pass names the revision in each request, so one made from an old view, or delayed, is refused.
-func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err error) {
+// confirmedPass asks for no other clock in a shard that has no retention.
+func confirmedPass(ctx context.Context, shard Shard, clock *Clock, now time.Time) (visits int, err error) {
+	retaining := false
+	err = shard.Inspect(ctx, func(c *catalog.Catalog) {
+		c.RetainingAfter(0)(func(*catalog.Table) bool { retaining = true; return false })
+	})
+	limit := now
+	if retaining && err == nil {
+		limit, err = clock.limit(ctx, now)
+	}
+	if err != nil {
+		return 1, err
+	}
+	return pass(ctx, shard, now, limit)
+}
+
+// pass moves no cutoff beyond where it belongs at the limit. It names the revision in each request, so one made from an old
+// view, or delayed, is refused.
+func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, err error) {
 	var after catalog.TableID
 	var stalledTables uint64
 	var example string
@@ -129,7 +146,7 @@ func pass(ctx context.Context, shard Shard, now time.Time) (visits int, err erro
 					break
 				}
 				seen, after = seen+1, t.ID()
-				if r := next(t.Retention(), now); r != nil && !t.Tidying() { // Otherwise drops could pile up.
+				if r := next(t.Retention(), limit); r != nil && !Stalled(t.Retention(), now) && !t.Tidying() { // Otherwise drops could pile up.
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: uint64(t.ID()), Revision: t.Info().GetRevision(), Retention: r})
 				} else if Stalled(t.Retention(), now) {
 					stalledTables, example = stalledTables+1, t.Spec().GetName()

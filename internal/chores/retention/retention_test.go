@@ -68,7 +68,7 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 		{3 * day, 3 * day, false}, // The clock is right again, after a weekend's outage.
 		{7 * day, 3 * day, true},
 	} {
-		_, err := pass(t.Context(), s, start.Add(step.clock))
+		_, err := pass(t.Context(), s, start.Add(step.clock), start.Add(step.clock))
 		if step.stalled && s.stalled != tables || !step.stalled && s.stalled != 0 {
 			t.Fatalf("at %v, %d tables are reported as stalled", step.clock, s.stalled)
 		}
@@ -113,11 +113,11 @@ func TestNothingExpiresAfterALossOfHistoryUntilRetentionIsSetAgain(t *testing.T)
 	}
 	retain()
 	s.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 2}}})
-	if _, err := pass(t.Context(), s, start.Add(time.Minute)); err == nil || s.stalled != 1 || table.Retention().GetCutoff() != start.Unix()-100 {
+	if _, err := pass(t.Context(), s, start.Add(time.Minute), start.Add(time.Minute)); err == nil || s.stalled != 1 || table.Retention().GetCutoff() != start.Unix()-100 {
 		t.Fatalf("the retention is {%v}, with %d tables stalled and the warning %v", table.Retention(), s.stalled, err)
 	}
 	retain()
-	if _, err := pass(t.Context(), s, start.Add(time.Minute)); err != nil || table.Retention().GetCutoff() != start.Unix()-40 {
+	if _, err := pass(t.Context(), s, start.Add(time.Minute), start.Add(time.Minute)); err != nil || table.Retention().GetCutoff() != start.Unix()-40 {
 		t.Fatalf("once resumed, the retention is {%v}: %v", table.Retention(), err)
 	}
 }

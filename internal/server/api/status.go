@@ -48,7 +48,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 		detail = s.node.Detail(ctx, req.Table)
 	}
 	own := s.NodeStatus()
-	own.CopiedFolder = s.CopiedFolder.Load()
+	own.CopiedFolder, own.UnixMs = s.CopiedFolder.Load(), time.Now().UnixMilli()
 	own.Detail, own.Settings = detail, cmp.Or(settings, own.Settings)
 	if req.History {
 		own.History = s.watch.history.Own()

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"context"
+	"time"
+)
+
+// OtherClocks is a retention.Witnesses. A member of an earlier release gives no time, and does not count.
+func (s *Service) OtherClocks(ctx context.Context) (times []time.Time, asked int) {
+	for _, status := range s.Statuses(ctx) {
+		switch {
+		case status == nil:
+			asked++
+		case status.Id != s.node.ID() && status.UnixMs != 0:
+			times, asked = append(times, time.UnixMilli(status.UnixMs)), asked+1
+		}
+	}
+	// The store settles it for a member that is alone, or one of two.
+	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() == "" || asked >= 2 {
+		return times, asked
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if now, err := s.storeTime(ctx); err == nil {
+		times = append(times, now)
+	}
+	return times, asked + 1
+}
