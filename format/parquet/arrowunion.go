@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -62,6 +63,13 @@ func (n *node) unionArrowLeaf(types []arrow.DataType) arrow.DataType {
 		return &dictionary
 	}
 	types = valueTypes(types)
+	// pyarrow cannot filter views, or cast one kind of JSON to another.
+	if annotated[*footer.JsonType](n) {
+		return arrow.BinaryTypes.String
+	}
+	for i, t := range types {
+		types[i] = cmp.Or(withoutView[t.ID()], t)
+	}
 	if !slices.ContainsFunc(types, func(t arrow.DataType) bool { return !arrow.TypeEqual(t, types[0]) }) {
 		return types[0]
 	}
@@ -78,6 +86,8 @@ func (n *node) unionArrowLeaf(types []arrow.DataType) arrow.DataType {
 	}
 	return stored
 }
+
+var withoutView = map[arrow.Type]arrow.DataType{arrow.STRING_VIEW: arrow.BinaryTypes.LargeString, arrow.BINARY_VIEW: arrow.BinaryTypes.LargeBinary}
 
 func sameKind(types []arrow.DataType) bool {
 	return !slices.ContainsFunc(types, func(t arrow.DataType) bool { return t.ID() != types[0].ID() })

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
 )
 
 func TestMain(m *testing.M) {
@@ -76,6 +77,8 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 		}
 	}
 
+	checkUploadBesideUndeclaredFiles(ctx, t, c, store)
+
 	var listing *tampv1.Listing
 	for ; len(listing.GetRuns()) != 1; time.Sleep(10 * time.Millisecond) {
 		listing, err = c.List(ctx, &tampv1.ListFilesRequest{Table: "t"})
@@ -89,5 +92,41 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 	want := []withNote[string]{{0, nil, 0}, {1, new("one"), 10}, {2, nil, 20}}
 	if got := rowsOf[withNote[string]](t, data); !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v", got)
+	}
+}
+
+// checkUploadBesideUndeclaredFiles starts from a table as an import leaves it that did not check the store.
+func checkUploadBesideUndeclaredFiles(ctx context.Context, t *testing.T, c *client.Client, store worker.Store) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	spec := newTable("k").spec
+	spec.Name = "undeclared"
+	_, err := c.CreateTable(ctx, spec)
+	must(err)
+	first, err := c.BeginIngest(ctx, spec.Name)
+	must(err)
+	defer first.Close()
+	older, newer := fileOf(t, withNote[string]{1, new("one"), 10}), fileOf(t, base{2, 20})
+	file, _, err := parquet.Describe(spec, bytes.NewReader(older), int64(len(older)))
+	must(err)
+	stored, err := worker.NewTask(first.Lease.Lease, store, first).Upload(ctx, "0.parquet", bytes.NewReader(older), int64(len(older)))
+	must(err)
+	file.Path = stored.Path
+	_, err = first.Commit(ctx, &tampv1.Run{Files: []*tampv1.File{file}})
+	must(err)
+
+	second, err := c.BeginIngest(ctx, spec.Name)
+	must(err)
+	defer second.Close()
+	_, err = parquet.Upload(ctx, c, store, second, "0.parquet", bytes.NewReader(newer), int64(len(newer)))
+	must(err)
+	table, err := c.GetTable(ctx, spec.Name)
+	must(err)
+	if options := table.GetSpec().GetFormatOptions(); !strings.Contains(options, `"note"`) {
+		t.Errorf("the options are %s, which hides a column of the older file", options)
 	}
 }

@@ -215,7 +215,7 @@ func addColumnIndex(file *pieces, _ storedGroup, chunk *column.Chunk, described 
 	if chunk.Bounds == nil {
 		return nil
 	}
-	encoded, err := column.Marshal(chunk.Bounds)
+	encoded, err := column.MarshalIndex(chunk.Bounds)
 	described.ColumnIndexOffset, described.ColumnIndexLength = file.size, int32(len(encoded))
 	file.addBytes(encoded)
 	return err

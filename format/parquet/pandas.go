@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
 // pandasKey is the metadata from which pandas restores a frame's index and its own types.
@@ -35,8 +38,7 @@ func unionPandas(out keyValues, inputs []*schema) keyValues {
 	})
 	described := []any{}
 	for _, name := range names {
-		entry := unionPandasColumn(entries[name], len(entries[name]) == len(inputs))
-		if entry = keepExact(entry, name, inputs); entry != nil {
+		if entry := unionPandasColumn(name, entries[name], inputs); entry != nil {
 			described = append(described, entry)
 		}
 	}
@@ -67,57 +69,75 @@ func unionPandas(out keyValues, inputs []*schema) keyValues {
 }
 
 var (
-	numpyInteger = regexp.MustCompile(`^u?int\d+$`)
 	// With these types, pandas keeps integers exact beside nulls. With NumPy's, it makes them floats.
 	nullableInteger = regexp.MustCompile(`^(U?Int\d+|u?int\d+\[pyarrow\])$`)
 	nullableName    = strings.NewReplacer("uint", "UInt", "int", "Int")
 )
 
-func unionPandasColumn(entries []object, inEveryInput bool) object {
+// unionPandasColumn returns nil if pandas should go by the column's Arrow type. It casts the values to the type of an
+// entry, so one input's entry can stand for the others' rows only if it names the type that is stored.
+func unionPandasColumn(name string, entries []object, inputs []*schema) object {
+	kind, nulls := flatType(name, inputs)
+	isInteger := kind != nil && arrow.IsInteger(kind.ID())
 	same := sameMembers(entries, "name", "pandas_type", "numpy_type")
-	if same && inEveryInput {
-		return entries[0]
-	}
-	// Other rows may be null in this column.
+	var known object
+	wasNullable := false
 	for _, entry := range entries {
-		switch kind, _ := entry["numpy_type"].(string); {
-		case nullableInteger.MatchString(kind):
-			return entry
-		case numpyInteger.MatchString(kind) && entry["pandas_type"] == kind:
-			entry = maps.Clone(entry)
-			entry["numpy_type"] = nullableName.Replace(kind)
-			return entry
+		if entry != nil && known == nil {
+			known = entry
 		}
+		numpy, _ := entry["numpy_type"].(string)
+		wasNullable = wasNullable || nullableInteger.MatchString(numpy)
 	}
-	if same {
-		return entries[0]
+	switch {
+	case !isInteger && (wasNullable || !same):
+		return nil
+	case !isInteger, same && wasNullable && known["pandas_type"] == kind.Name(), same && !wasNullable && !nulls:
+		return known
+	// Floats would round the values of an input that had no nulls.
+	case wasNullable, nulls && (known != nil || kind.(arrow.FixedWidthDataType).BitWidth() == 64):
+		exact := object{"name": name, "field_name": name, "pandas_type": kind.Name(), "numpy_type": nullableName.Replace(kind.Name()), "metadata": nil}
+		if known != nil {
+			exact["name"] = known["name"]
+		}
+		return exact
 	}
 	return nil
 }
 
-// keepExact has pandas read a column of 64-bit integers that may have nulls as integers. Floats would round the values of
-// an input that had no nulls. entry may be nil.
-func keepExact(entry object, name string, inputs []*schema) object {
-	var kind arrow.DataType
-	nulls := false
+// flatType returns the Arrow type of a column that is a plain leaf, or else nil, and whether it may be null once merged.
+func flatType(name string, inputs []*schema) (kind arrow.DataType, nulls bool) {
 	for _, input := range inputs {
-		n := input.column(name)
-		if n == nil || n.untyped() {
+		switch n := input.column(name); {
+		case n == nil || n.untyped():
 			nulls = true
+		case !n.isLeaf() || n.maxRepetition > 0 || n.extensionMark() != "":
+			return nil, false
+		default:
+			kind, nulls = cmp.Or(n.arrowValueType(), n.arrowLeafType()), nulls || n.found.nulls
+		}
+	}
+	return kind, nulls
+}
+
+// checkPandasTypes fails if a merge has told pandas to read as integers a column that has fractions.
+func (p *pass) checkPandasTypes(in *input) error {
+	for name, entry := range objectsByName(listAt(in.allMetadata().object(pandasKey), "columns"), "field_name") {
+		numpy, _ := entry["numpy_type"].(string)
+		n := in.column(name)
+		if n == nil || n.stored.Order != column.Floating || !nullableInteger.MatchString(numpy) {
 			continue
 		}
-		if !n.isLeaf() || n.maxRepetition > 0 || n.extensionMark() != "" {
-			return entry
+		fractions := false
+		err := p.visit(in, n, func(v *column.Vector) {
+			fractions = fractions || slices.ContainsFunc(v.Numbers, func(bits uint64) bool { return math.Abs(math.Mod(n.stored.Float(bits), 1)) > 0 })
+		})
+		if err == nil && fractions {
+			err = fmt.Errorf("pandas cannot read its column %q, which has fractions and is described as %s", name, numpy)
 		}
-		kind, nulls = cmp.Or(n.arrowValueType(), n.arrowLeafType()), nulls || n.found.nulls
+		if err != nil {
+			return err
+		}
 	}
-	numpy, _ := entry["numpy_type"].(string)
-	if !nulls || kind == nil || kind.ID() != arrow.INT64 && kind.ID() != arrow.UINT64 || nullableInteger.MatchString(numpy) {
-		return entry
-	}
-	exact := object{"name": name, "field_name": name, "pandas_type": kind.Name(), "numpy_type": nullableName.Replace(kind.Name()), "metadata": nil}
-	if entry != nil {
-		exact["name"] = entry["name"]
-	}
-	return exact
+	return nil
 }

@@ -70,7 +70,7 @@ func (*codec) NewWriter(io.Writer) (format.Writer, error) {
 //
 // It also returns the table's format options with the file's columns added. They are the table's
 // own string if the file adds none. Otherwise store them with [Declare] before the commit, so that no other writer
-// can give those columns other types.
+// can give those columns other types. Give it the table as [WithStoredColumns] returns it.
 func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
 	return examine(table, file, size, func(c *codec, in *input) (*tampv1.File, error) {
 		found, err := c.summarize(context.Background(), in, nil)
@@ -86,10 +86,24 @@ func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described 
 	})
 }
 
-// Inspect is [Describe] for a file that would take too long to read. It reads the footer and the first and last rows'
-// keys, so it gives no digest or checksum, and does not see rows that are damaged or out of order.
+// Inspect is [Describe] for a file that would take too long to read. It reads the footer and the sort columns,
+// so it gives no digest or checksum, and does not see damage in the other columns.
 func Inspect(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
-	return examine(table, file, size, (*codec).readEnds)
+	return examine(table, file, size, (*codec).readKeys)
+}
+
+// readKeys checks a file's order, and returns its rows, and its first and last keys.
+func (c *codec) readKeys(in *input) (*tampv1.File, error) {
+	p, err := c.newPass(context.Background(), in.schema, [][]*input{{in}})
+	if err != nil {
+		return nil, err
+	}
+	p.columns = p.keys
+	if err := p.run(); err != nil {
+		return nil, err
+	}
+	in.found.ColumnDigest = nil
+	return in.found, nil
 }
 
 func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*codec, *input) (*tampv1.File, error)) (*tampv1.File, string, error) {

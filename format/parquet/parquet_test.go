@@ -376,3 +376,15 @@ func FuzzDescribe(f *testing.F) {
 		}
 	})
 }
+
+func TestInspectRefusesAFileWhoseMiddleIsOutOfOrder(t *testing.T) {
+	unsorted := fileOf(t, base{2, 0}, base{9, 0}, base{1, 0}, base{3, 0})
+	twice, newest := fileOf(t, base{1, 0}, base{2, 0}, base{2, 1}, base{3, 0}), newTable("k").spec
+	newest.MergeRule, newest.FormatOptions = tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, `{"sort_by":["k"],"newest_wins":true}`
+	for spec, file := range map[*tampv1.TableSpec][]byte{newTable("k").spec: unsorted, newest: twice} {
+		_, _, refusal := parquet.Describe(spec, bytes.NewReader(file), int64(len(file)))
+		if _, _, err := parquet.Inspect(spec, bytes.NewReader(file), int64(len(file))); err == nil || err.Error() != refusal.Error() {
+			t.Errorf("got %v, want %v", err, refusal)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err := in.checkNames(); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
-	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights} {
+	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes} {
 		if err := check(&pass{ctx: context.Background()}, in); err != nil {
 			return nil, fmt.Errorf(`%w. Its rows are whole, and "tamp table merge" rewrites it once its cell has another run`, err)
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // NewRangeReader implements [format.Seeker]. It finds its start from the bounds of the first sort column, and reads
@@ -156,29 +155,4 @@ func (c *cursor) seek(in *input, group int, row int64) error {
 		err = c.read(in, &skipped, int(min(skip, rowBatchRows)))
 	}
 	return err
-}
-
-// readEnds returns a file's rows, and its first and last keys.
-func (c *codec) readEnds(in *input) (_ *tampv1.File, err error) {
-	defer survive(&err)
-	keys, err := in.sortColumns(c.options.SortBy)
-	if err != nil {
-		return nil, err
-	}
-	found, last := &tampv1.File{Rows: uint64(in.rows)}, len(in.groups)-1
-	for _, leaf := range keys {
-		var ends column.Vector
-		first, final := cursor{leaf: leaf, reader: new(column.Reader)}, cursor{leaf: leaf, reader: new(column.Reader)}
-		if err := first.read(in, &ends, 1); err != nil {
-			return nil, err
-		}
-		if err := final.seek(in, last, in.groups[last].NumRows-1); err != nil {
-			return nil, err
-		}
-		if err := final.read(in, &ends, 1); err != nil {
-			return nil, err
-		}
-		found.MinKey, found.MaxKey = appendKey(found.MinKey, leaf, &ends, 0), appendKey(found.MaxKey, leaf, &ends, 1)
-	}
-	return found, nil
 }

@@ -119,5 +119,8 @@ func checkKept(input, output *schema) error {
 				format.ErrUnsupported, name, before[name], after[name])
 		}
 	}
+	if before, after := input.allMetadata().object(geoKey), output.allMetadata().object(geoKey); before != nil && jsonText(before["primary_column"]) != jsonText(after["primary_column"]) {
+		return fmt.Errorf("%w: its primary geometry is %v, and that of the other inputs is %v", format.ErrUnsupported, before["primary_column"], after["primary_column"])
+	}
 	return checkTimesKept(input, output)
 }

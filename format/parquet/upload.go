@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -12,11 +16,19 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
+const footersAtOnce = 32
+
 // Upload checks a file with [Describe], declares any columns that it adds to the table, and stores
 // it under the ingest's lease. The caller commits the file that it returns. The name must be new
 // within the lease.
 func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, name string, file io.ReaderAt, size int64) (*tampv1.File, error) {
-	described, options, err := Describe(ingest.Table, file, size)
+	table, err := WithStoredColumns(ctx, store, ingest.Table, func() (*tampv1.Listing, error) {
+		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName()})
+	})
+	if err != nil {
+		return nil, err
+	}
+	described, options, err := Describe(table, file, size)
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +44,51 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	}
 	described.Path = stored.Path
 	return described, nil
+}
+
+// WithStoredColumns returns a copy of a table's spec. If that declares no columns, as after an import that did not
+// check the store, the copy has those of the files that list gives. A writer must add its own to these, or it hides them.
+func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.TableSpec, list func() (*tampv1.Listing, error)) (*tampv1.TableSpec, error) {
+	table = proto.CloneOf(table)
+	c, err := newCodec(table)
+	if err != nil || len(c.options.Columns) > 0 {
+		return table, err
+	}
+	listing, err := list()
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(footersAtOnce)
+	for _, run := range listing.GetRuns() {
+		for _, file := range run.GetFiles() {
+			group.Go(func() error {
+				var declared *columns.Options
+				in, err := openInput(task.ReaderAt(ctx, file), int64(file.GetBytes()), nil)
+				if err == nil {
+					declared, err = in.declaration()
+				}
+				if err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					err = c.options.Admit(declared)
+				}
+				if err != nil {
+					return fmt.Errorf("the table declares no columns, and %q cannot tell them: %w", file.GetPath(), err)
+				}
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if len(c.options.Columns) > 0 {
+		table.FormatOptions = c.options.String()
+	}
+	return table, nil
 }
 
 // Declare adds to a table the columns of format options that [Describe] returned. It fails, and changes nothing, if

@@ -9,12 +9,8 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -101,30 +97,9 @@ func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.Tabl
 // withStoredColumns returns a copy of a table's spec. If the table has files and declares no columns, as after an
 // unchecked import, it takes them from the files. The first put's columns would otherwise stand for all of them.
 func withStoredColumns(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec) (*tampv1.TableSpec, error) {
-	if declared, err := columns.Parse(spec.FormatOptions); err != nil || len(declared.Columns) > 0 {
-		return proto.CloneOf(spec), nil //nolint:nilerr // Describe gives the better message.
-	}
-	asking, cancel := conn.bound(ctx)
-	defer cancel()
-	listing, err := conn.List(asking, &tampv1.ListFilesRequest{Table: spec.Name})
-	if err != nil {
-		return nil, err
-	}
-	inspector := newInspector(store, spec)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelInspections)
-	for _, run := range listing.Runs {
-		for _, f := range run.Files {
-			group.Go(func() error {
-				if _, err := inspector.inspect(ctx, f.Path, int64(f.Bytes)); err != nil {
-					return fmt.Errorf("the table declares no columns, and %q cannot tell them: %w", f.Path, err)
-				}
-				return nil
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return inspector.widened(), nil
+	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
+		ctx, cancel := conn.bound(ctx)
+		defer cancel()
+		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name})
+	})
 }

@@ -164,6 +164,11 @@ def is_view(kind: pa.DataType) -> bool:
     return bool(pa.types.is_string_view(kind) or pa.types.is_binary_view(kind))
 
 
+def is_unusual_json(kind: pa.DataType) -> bool:
+    """pyarrow casts no other JSON to the usual."""
+    return isinstance(kind, pa.JsonType) and kind.storage_type != pa.string()
+
+
 def retyped(field: pa.Field, change: Callable[[pa.DataType], pa.DataType]) -> pa.Field:
     """Changes a field's type, and each type inside it."""
     kind = field.type

@@ -13,6 +13,7 @@ import pyarrow.dataset as ds
 
 from ._columns import RESERVED_NAMES, holds, plain
 from ._errors import Error
+from ._mending import mended_footer
 from ._newest import without_overwritten
 from ._opening import File, Opener
 from ._options import Options
@@ -44,15 +45,25 @@ def files_dataset(
     key_types = (
         {} if keys is None else dict(zip(options.sort_by, sort_types(options.columns, options.sort_by), strict=True))
     )
-    # Keys are compared in the types that the files store. pyarrow cannot compare an extension's.
-    compared = pa.schema(f.with_type(plain(key_types[f.name])) if f.name in key_types else f for f in schema)
-    untyped = any(isinstance(kind, pa.BaseExtensionType) for kind in key_types.values())
+    stored = pa.schema(f.with_type(key_types[f.name]) if f.name in key_types else f for f in schema)
+    # pyarrow cannot compare the values of an extension, or their bounds.
+    compared = pa.schema(f.with_type(plain(f.type)) if f.name in key_types else f for f in stored)
     # Bounds that leave NaNs out cannot say where a range of floats ends.
     seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
-        whole = opener.open(file, parquet, untyped=untyped)
-        return narrowed(whole, options.sort_by[0], keys, compared) if seeks and file.bytes >= LEAST_BYTES else [whole]
+        whole = opener.open(file, parquet)
+        if undeclared := set(whole.physical_schema.names) - set(schema.names):
+            raise Error(
+                f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
+                "Declare it, by repeating create_table with a schema that has it"
+            )
+        if not seeks or file.bytes < LEAST_BYTES:
+            return [whole]
+        if compared == stored:
+            return narrowed(whole, options.sort_by[0], keys, stored)
+        bounds = parquet.make_fragment(pa.py_buffer(mended_footer(whole.metadata, types=True, bounds=False)))
+        return [whole.subset(row_group_ids=[group.id]) for group in bounds.subset(keys, compared).row_groups]
 
     cells = list(cells)
     with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
@@ -61,13 +72,14 @@ def files_dataset(
     for cell in cells:
         runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
-    dataset = (_Files if for_view else _GuardedFiles)(fragments, compared, parquet, opener.filesystem)
+    dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
     dataset.process = os.getpid()
     if keys is None:
         return dataset
-    if compared == schema:
+    if compared == stored == schema:
         return dataset.filter(keys)
-    return dataset.in_memory(dataset.to_table(filter=keys).cast(schema))
+    rows = dataset.to_table(filter=keys) if compared == stored else dataset.to_table().cast(compared).filter(keys)
+    return dataset.in_memory(rows.cast(schema))
 
 
 class _Files(ds.FileSystemDataset):  # type: ignore[misc]

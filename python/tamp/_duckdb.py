@@ -1,5 +1,6 @@
 """Shows a dataset to DuckDB, so that a query on it gives what the same query gives on a copy of its rows."""
 
+import datetime as dt
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
@@ -27,22 +28,36 @@ def _readable(kind: pa.DataType) -> pa.DataType:
     return pa.int64() if kind == pa.duration("ns") else kind
 
 
-def add_view(connection: "duckdb.DuckDBPyConnection", table: str, dataset: ds.Dataset) -> None:
+def add_view(connection: "duckdb.DuckDBPyConnection", table: str, stored: pa.Schema, dataset: ds.Dataset) -> None:
     """DuckDB hands filters on bare columns to pyarrow, and applies those on expressions itself.
 
     The view is made in SQL. A relation holds its connection, so a connection that held one would never be freed.
     """
-    columns = []
-    # Of two names that differ only in case, DuckDB has changed the later one.
-    for field, known_as in zip(dataset.schema, connection.from_arrow(dataset).columns, strict=True):
+    columns, taken = [], set[bytes]()
+    # DuckDB has changed a name that is empty, or that differs only in case from an earlier one, maybe to another column's.
+    named = {name.encode().lower() for name in dataset.schema.names}
+    for field, known_as in zip(stored, connection.from_arrow(dataset).columns, strict=True):
+        shown = field.name if field.name and field.name.encode().lower() not in taken else known_as
+        while shown != field.name and shown.encode().lower() in named | taken:
+            shown += "_"
+        taken.add(shown.encode().lower())
         name = _quoted(known_as)
-        bare = known_as == field.name and _filters_alike(field.type)
-        columns.append(name if bare else f"struct_pack(v := {name}).v AS {name}")
+        bare = known_as == field.name and _filters_alike(field.type) and not _has_far_times(dataset, field)
+        columns.append(f"{name if bare else f'struct_pack(v := {name}).v'} AS {_quoted(shown)}")
     files = f"files of {table}"
     connection.register(files, dataset)
-    connection.execute(
-        f"CREATE OR REPLACE TEMP VIEW {_quoted(table)} AS SELECT {', '.join(columns)} FROM {_quoted(files)}"
-    )
+    # The join drops no row. It stops the filters that DuckDB makes while a query runs, of which it hands on only a part.
+    source = f"{_quoted(files)} ANTI JOIN (SELECT NULL FROM range(0)) ON true"
+    connection.execute(f"CREATE OR REPLACE TEMP VIEW {_quoted(table)} AS SELECT {', '.join(columns)} FROM {source}")
+
+
+def _has_far_times(dataset: ds.Dataset, field: pa.Field) -> bool:
+    """DuckDB hands on a list of times as Python's, which cannot be infinite. The files' bounds usually settle this."""
+    if not pa.types.is_temporal(field.type):
+        return False
+    first, last = (pa.scalar(day).cast(field.type) for day in (dt.date(1, 1, 2), dt.date(9999, 12, 30)))
+    far = (ds.field(field.name) < first) | (ds.field(field.name) > last)
+    return bool(dataset.count_rows(filter=far))
 
 
 def _quoted(name: str) -> str:

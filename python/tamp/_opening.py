@@ -1,8 +1,10 @@
 """Checks a stored file before pyarrow reads it, since pyarrow checks only the pages that have checksums."""
 
 import contextlib
+import itertools
 import threading
 from collections import OrderedDict
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import google_crc32c
@@ -10,15 +12,16 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
-from . import _seal, _thrift
+from . import _mending, _seal, _thrift
 from ._errors import Error
-from ._untyped import misleads, without_arrow_types
 
 # A file of up to this size takes one request, and is checked whole.
 WHOLE_BYTES = 1 << 20
 _END_BYTES = 64 << 10
 _PIECE_BYTES = 8 << 20
 _REMEMBERED_FILES = 100_000
+_READS = 3
+_UNFILLED = b"Tamp has not had these bytes yet"
 _PAGE_CHECKSUM = 4  # Its field in a page's header.
 
 
@@ -46,17 +49,35 @@ class Opener:
         # For each file with page checksums and no seal that was found whole: where its pages end, and the rest's checksum.
         self._tails: OrderedDict[tuple[str, int], tuple[int, int]] = OrderedDict()
 
-    def open(self, file: File, parquet: ds.ParquetFileFormat, *, untyped: bool) -> ds.ParquetFileFragment:
-        """With untyped, the fragment has the types of Parquet's own schema, whichever Arrow types the file names."""
+    def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
         fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
         with fragment.open() as source:
             tail, is_sealed = self._checked_tail(file, source)
-        footer = _footer_of(file, tail)
-        if footer.num_rows != file.rows:
-            raise _damaged(file, f"it has {footer.num_rows} rows, not {file.rows}")
-        if b"ARROW:schema" in (footer.metadata or {}) and (untyped or misleads(footer, is_sealed)):
-            return parquet.make_fragment(without_arrow_types(fragment.open(), file.bytes, tail))
-        return fragment
+            footer = _footer_of(file, tail)
+            if footer.num_rows != file.rows:
+                raise _damaged(file, f"it has {footer.num_rows} rows, not {file.rows}")
+
+            def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
+                pages = _pieces(file, source, file.bytes - _seal.footer_bytes(tail))
+                end = _mending.mended_footer(footer, types=types, bounds=bounds)
+                return parquet.make_fragment(_mending.local_copy(itertools.chain(pages, [end])))
+
+            floats = [] if is_sealed else _mending.may_hide_nan(footer)
+            if _mending.has_unreadable_types(footer, is_sealed):
+                return copy(types=True, bounds=bool(floats))
+            fragment = self._with_footer(file, parquet, footer)
+            return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
+
+    def _with_footer(
+        self, file: File, parquet: ds.ParquetFileFormat, footer: pq.FileMetaData
+    ) -> ds.ParquetFileFragment:
+        """A fragment fetches its footer for itself, and keeps it. After a cut answer, it may have another file's."""
+        for _ in range(_READS):
+            fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
+            with contextlib.suppress(pa.ArrowInvalid):
+                if fragment.metadata.equals(footer):
+                    return fragment
+        raise Error(f"the store gave {_READS} answers for the footer of {file.path} that differ from its first")
 
     def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool]:
         """Returns a file's last bytes, with its footer, and whether it has a seal."""
@@ -101,8 +122,27 @@ def _compare(file: File, found: int, declared: int) -> None:
         raise _damaged(file, "its bytes differ from its checksum")
 
 
+def read_range(source: pa.NativeFile, start: int, count: int) -> bytes:
+    """If a connection ends within an answer's headers, pyarrow's S3 client reports success and leaves the buffer as it was."""
+    data = bytearray(count) + _UNFILLED
+    del data[: len(_UNFILLED)]
+    for _ in range(_READS):
+        source.seek(start)
+        filled = source.readinto(data)
+        # A few bytes may be the same by chance.
+        if filled < count or not data.endswith(_UNFILLED[-count:]):
+            return bytes(data[:filled])
+    if count < len(_UNFILLED):
+        return bytes(data)
+    raise OSError(f"the store gave {_READS} answers in a row without their bytes")
+
+
+def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:
+    return (_read(file, source, start, min(_PIECE_BYTES, end - start)) for start in range(0, end, _PIECE_BYTES))
+
+
 def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
-    data = bytes(source.read_at(count, start))
+    data = read_range(source, start, count)
     if len(data) != count:
         raise _damaged(file, f"it is shorter than its {file.bytes} bytes")
     return data
@@ -112,12 +152,11 @@ def _check_whole(file: File, source: pa.NativeFile, checksum: int) -> bool:
     """Reports whether the file's writer gives pages checksums of their own."""
     crc = 0
     first_page: _thrift.Struct = {}
-    for start in range(0, file.bytes, _PIECE_BYTES):
-        piece = _read(file, source, start, min(_PIECE_BYTES, file.bytes - start))
+    for number, piece in enumerate(_pieces(file, source, file.bytes)):
         crc = google_crc32c.extend(crc, piece)
-        if not start:
+        if not number:
             with contextlib.suppress(IndexError, ValueError, RecursionError):
-                first_page = _thrift.Reader(piece, len(b"PAR1")).struct()
+                first_page = _thrift.Reader(piece, len(_thrift.MAGIC)).struct()
     _compare(file, crc, checksum)
     return _PAGE_CHECKSUM in first_page
 

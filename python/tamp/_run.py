@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._columns import UNTYPED, Columns, holds, is_view, plain, retyped, schema_of
+from ._columns import UNTYPED, Columns, holds, is_unusual_json, is_view, plain, retyped, schema_of
 from ._errors import BadDataError
 from ._marks import TEXTS, parts_of
 from ._options import Options
@@ -83,6 +83,9 @@ class SortedRows:
         versions = rows[options.version] if options.version else None
         self._order = winners(keys, versions) if options.newest_wins else _order(keys)
         self._keys = keys
+        for field, column in zip(rows.schema, rows.columns, strict=True):
+            for chunk in column.chunks:
+                _check_required(field.name, field, chunk)
         rows = without_views(rows)
         # A column with no type is left out, and so reads as null whatever type it gets later.
         untyped = [name for name, text in columns.items() if text == UNTYPED]
@@ -120,7 +123,11 @@ class SortedRows:
 
 
 def without_views(rows: pa.Table) -> pa.Table:
-    """Arrow cannot reorder views."""
+    """Arrow cannot reorder views, or read other JSON as its usual kind."""
+    for i, field in enumerate(rows.schema):
+        if is_unusual_json(field.type):
+            texts = rows[i].cast(field.type.storage_type).cast(pa.string())
+            rows = rows.set_column(i, field.with_type(pa.json_()), texts.cast(pa.json_()))
     fields = [retyped(field, _without_view) if holds(field.type, is_view) else field for field in rows.schema]
     return rows if fields == list(rows.schema) else rows.cast(pa.schema(fields, rows.schema.metadata))
 
@@ -137,6 +144,32 @@ def _without_null_vectors(rows: pa.Table, options: Options) -> pa.Table:
         loose = retyped(field, lambda kind: pa.list_(kind.value_field) if pa.types.is_fixed_size_list(kind) else kind)
         rows = rows.set_column(i, loose, rows[i].cast(loose.type))
     return rows
+
+
+def _check_required(column: str, field: pa.Field, values: pa.Array) -> None:
+    """pyarrow's writer checks only leaves, and makes up values for a required struct or list that is null."""
+    if isinstance(values.type, pa.BaseExtensionType):
+        values = values.storage
+    kind = values.type
+    if not kind.num_fields:
+        return
+    if values.null_count and not field.nullable:
+        raise BadDataError(f"column {column!r} has a null in a {kind} that is not nullable")
+    if not holds(kind, _has_required_group):
+        return
+    if pa.types.is_map(kind):
+        # Only a list can be flattened.
+        values = pa.Array.from_buffers(
+            pa.list_(kind.field(0)), len(values), values.buffers()[:2], offset=values.offset, children=[values.values]
+        )
+    parts = values.drop_null().flatten() if pa.types.is_struct(kind) else [values.flatten()]
+    for i, part in enumerate(parts):
+        _check_required(column, kind.field(i), part)
+
+
+def _has_required_group(kind: pa.DataType) -> bool:
+    kind = plain(kind)
+    return any(not kind.field(i).nullable and plain(kind.field(i).type).num_fields for i in range(kind.num_fields))
 
 
 def _has_null_vector(values: pa.Array) -> bool:

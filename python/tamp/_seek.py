@@ -17,12 +17,12 @@ import pyarrow.dataset as ds
 from . import _thrift
 from ._errors import Error
 from ._newest import in_memory
-from ._thrift import BINARY, I64, LIST, STRUCT, TRUE, Struct
+from ._opening import read_range
+from ._thrift import BINARY, I64, LIST, MAGIC, STRUCT, TRUE, Struct
 
 # A smaller file or row group is not worth the further requests.
 LEAST_BYTES = 1 << 20
 _REQUESTS_AT_ONCE = 16
-_MAGIC = b"PAR1"
 
 # The numbers of fields in parquet.thrift, a line for each structure.
 _FILE_ROWS, _FILE_GROUPS = 3, 4
@@ -49,18 +49,15 @@ def narrowed(
     ends = {at for at in (0, len(groups) - 1) if groups and groups[at].total_byte_size >= LEAST_BYTES}
     if not ends:
         return fragments
-    footer = pa.BufferOutputStream()
-    file.metadata.write_metadata_file(footer)
-    metadata = _thrift.Reader(footer.getvalue().to_pybytes(), len(_MAGIC)).struct()
-    # It is not closed, since a fragment that was made from an open file gives that same one.
-    source = file.open()
-    for at in sorted(ends, reverse=True):
-        try:
-            few = _RowGroup(file, source, metadata, groups[at].id).seek(key_column, rows, schema)
-        except (IndexError, KeyError, ValueError) as error:
-            raise Error(f"the page index of {file.path} is damaged: {error!r}") from error
-        if few is not None:
-            fragments[at : at + 1] = [in_memory(few, file.format)] if few.num_rows else []
+    metadata = _thrift.of_footer(file.metadata)
+    with file.open() as source:
+        for at in sorted(ends, reverse=True):
+            try:
+                few = _RowGroup(file, source, metadata, groups[at].id).seek(key_column, rows, schema)
+            except (IndexError, KeyError, ValueError) as error:
+                raise Error(f"the page index of {file.path} is damaged: {error!r}") from error
+            if few is not None:
+                fragments[at : at + 1] = [in_memory(few, file.format)] if few.num_rows else []
     return fragments
 
 
@@ -76,7 +73,7 @@ class _Leaf:
 
 class _RowGroup:
     def __init__(self, file: ds.ParquetFileFragment, source: pa.NativeFile, metadata: Struct, number: int) -> None:
-        self._file, self._source, self._metadata = file, source, metadata
+        self._file, self._metadata = file, metadata
         # Asking a Python file for its size moves its position, which would disturb reads on other threads.
         self._size: int = source.size()
         group = _items(metadata, _FILE_GROUPS)[number]
@@ -123,7 +120,7 @@ class _RowGroup:
                 bounds[_MAX_VALUE] = BINARY, _items(index, _PAGE_MAXIMUMS)[page]
             bounded = _chunk_like(leaf.chunk, {_VALUES: (I64, count), _STATISTICS: (STRUCT, bounds)})
             groups.append(_group([*others[:key], bounded, *others[key + 1 :]], count))
-        return [group.id for group in self._assemble(_MAGIC, groups).subset(rows, schema).row_groups]
+        return [group.id for group in self._assemble(MAGIC, groups).subset(rows, schema).row_groups]
 
     def _read_rows(self, leaves: list[_Leaf], start: int, end: int) -> pa.Table:
         """Each column's pages end at rows of their own, so each is read over a span of its own, and then cut."""
@@ -136,7 +133,7 @@ class _RowGroup:
         }
         with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
             fetched = list(pool.map(lambda leaf: self._read_pages(leaf, *spans[leaf.column]), leaves))
-        body, chunks = bytearray(_MAGIC), []
+        body, chunks = bytearray(MAGIC), []
         for leaf, (dictionary, pages, values) in zip(leaves, fetched, strict=True):
             placed = {
                 _VALUES: values,
@@ -189,12 +186,13 @@ class _RowGroup:
     def _read(self, start: int, end: int) -> bytes:
         if not 0 <= start <= end <= self._size:
             raise ValueError(f"bytes {start} to {end} are not in the file")
-        return bytes(self._source.read_at(end - start, start))
+        with self._file.open() as source:
+            return read_range(source, start, end - start)
 
     def _assemble(self, body: bytes, groups: list[Struct]) -> ds.ParquetFileFragment:
         rows = sum(group[_GROUP_ROWS][1] for group in groups)
-        footer = _thrift.encode(self._metadata | {_FILE_ROWS: (I64, rows), _FILE_GROUPS: (LIST, (STRUCT, groups))})
-        return self._file.format.make_fragment(pa.py_buffer(body + footer + len(footer).to_bytes(4, "little") + _MAGIC))
+        footer = _thrift.as_footer(self._metadata | {_FILE_ROWS: (I64, rows), _FILE_GROUPS: (LIST, (STRUCT, groups))})
+        return self._file.format.make_fragment(pa.py_buffer(body + footer))
 
 
 def _items(struct: Struct, field: int) -> list[Any]:

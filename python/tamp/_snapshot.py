@@ -80,7 +80,7 @@ class Snapshot:
         dataset = self._dataset(duckdb_schema(self.schema), for_view=True)
         if connection is None:
             connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-        add_view(connection, self.table, dataset)
+        add_view(connection, self.table, self.schema, dataset)
         return connection
 
     def close(self) -> None:

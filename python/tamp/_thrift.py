@@ -6,6 +6,12 @@ A list is the type of its elements and the elements.
 
 from typing import Any
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+# It begins and ends a Parquet file.
+MAGIC = b"PAR1"
+
 Struct = dict[int, tuple[int, Any]]
 
 TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST = range(1, 10)
@@ -63,6 +69,18 @@ class Reader:
     def _integer(self) -> int:
         zigzag = self._varint()
         return (zigzag >> 1) ^ -(zigzag & 1)
+
+
+def of_footer(footer: pq.FileMetaData) -> Struct:
+    file = pa.BufferOutputStream()
+    footer.write_metadata_file(file)
+    return Reader(file.getvalue().to_pybytes(), len(MAGIC)).struct()
+
+
+def as_footer(metadata: Struct) -> bytes:
+    """Returns the end of a file."""
+    footer = encode(metadata)
+    return footer + len(footer).to_bytes(4, "little") + MAGIC
 
 
 def encode(fields: Struct) -> bytes:

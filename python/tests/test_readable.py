@@ -1,6 +1,7 @@
 """What a writer confirms can be read and merged, and damage is an error."""
 
 import gc
+import io
 import multiprocessing
 import pickle
 import weakref
@@ -258,18 +259,91 @@ def test_a_dataset_refuses_the_filters_that_duckdb_means_otherwise(client: tamp.
                 db.sql(f"SELECT count(*) FROM t WHERE {condition}").fetchall()
 
 
-def test_a_pickled_dataset_finds_nan(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
-    put(command, table, tmp_path, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
-    with client.snapshot(table) as snapshot:
-        assert pickle.loads(pickle.dumps(snapshot.dataset())).count_rows(filter=ds.field("f") != 1) == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pyarrow trusts another writer's bounds, which leave NaN out"
-)
-def test_a_scanner_that_pyarrow_makes_finds_nan(
+def test_a_dataset_finds_nan_however_it_is_passed_on(
     client: tamp.Client, command: Command, table: str, tmp_path: Path
 ) -> None:
     put(command, table, tmp_path, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
     with client.snapshot(table) as snapshot:
-        assert ds.Scanner.from_dataset(snapshot.dataset(), filter=ds.field("f") != 1).count_rows() == 1
+        dataset, others = snapshot.dataset(), ds.field("f") != 1
+        assert pickle.loads(pickle.dumps(dataset)).count_rows(filter=others) == 1
+        assert ds.Scanner.from_dataset(dataset, filter=others).count_rows() == 1
+        assert ds.dataset([dataset, dataset]).count_rows(filter=others) == 2
+
+
+def test_the_view_answers_as_a_copy_does(client: tamp.Client, table: str) -> None:
+    days = "('2027-01-01'), ('infinity'), ('infinity'), (NULL)"
+    rows = duckdb.sql(f"SELECT row_number() OVER () AS k, d::DATE AS d, d::TIMESTAMP AS t FROM (VALUES {days}) v(d)")
+    client.append(table, rows.to_arrow_table().append_column("wide", pa.array(range(4), pa.decimal256(50, 0))))
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        db.sql(f"CREATE TABLE copy AS FROM {table}")
+        for query in [
+            "SELECT k FROM @ WHERE wide = '2'",
+            "SELECT k FROM @ ORDER BY k DESC NULLS FIRST LIMIT 2",
+            "SELECT k FROM @ WHERE d IN ('2027-01-01', 'infinity') ORDER BY k",
+            "SELECT a.k FROM @ a JOIN (FROM copy WHERE k < 3) b USING (t) ORDER BY 1",
+        ]:
+            assert db.sql(query.replace("@", table)).fetchall() == db.sql(query.replace("@", "copy")).fetchall(), query
+
+
+def test_a_column_with_no_name_takes_no_others(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1], "": [2], "v1": [3]}))
+    with client.snapshot(table) as snapshot:
+        assert snapshot.duckdb().sql(f"SELECT v1 FROM {table}").fetchall() == [(3,)]
+
+
+def test_a_null_in_a_required_group_is_refused(client: tamp.Client, table: str) -> None:
+    required = pa.field("a", pa.list_(pa.int8()), nullable=False)
+    for name, kind, sound, bad in [
+        ("struct", pa.struct([required]), [None, {"a": [1]}], [{"a": None}]),
+        ("list", pa.list_(required), [None, [[1]]], [[None]]),
+        ("map", pa.map_(pa.string(), required), [None, [("x", [1])]], [[("x", None)]]),
+    ]:
+        client.append(table, pa.table({"k": [1, 2], name: pa.array(sound, kind)}))
+        with pytest.raises(tamp.BadDataError, match="not nullable"):
+            client.append(table, pa.table({"k": [1], name: pa.array(bad, kind)}))
+
+
+def test_a_column_that_is_not_declared_is_not_passed_over(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1], "note": ["a"]}))
+    with client.snapshot(table) as snapshot:
+        snapshot.schema = snapshot.schema.remove(1)
+        with pytest.raises(tamp.Error, match="does not declare"):
+            snapshot.dataset()
+
+
+def test_a_footer_is_never_another_files(tmp_path: Path) -> None:
+    for name, count in ("a", 2), ("b", 3):
+        pq.write_table(pa.table({"k": range(count)}), tmp_path / name)
+    # The second request, which is pyarrow's own, is answered with what its buffer held before.
+    answers = iter("bab")
+
+    class Stale(pa.fs.FSSpecHandler):  # type: ignore[misc]
+        def open_input_file(self, path: str) -> pa.NativeFile:
+            return pa.OSFile(str(tmp_path / next(answers, "b")))
+
+        def get_type_name(self) -> str:
+            return "stale"
+
+    file = tamp.File("b", (tmp_path / "b").stat().st_size, 3, "", 0)
+    assert _opening.Opener(pa.fs.PyFileSystem(Stale(None))).open(file, ds.ParquetFileFormat()).count_rows() == 3
+
+
+def test_a_read_that_fills_no_buffer_is_repeated() -> None:
+    class Cut(io.BytesIO):
+        cuts = 2
+
+        def readinto(self, buffer: Any) -> int:
+            self.cuts -= 1
+            return len(buffer) if self.cuts >= 0 else super().readinto(buffer)
+
+    assert _opening.read_range(Cut(bytes(range(100))), 10, 50) == bytes(range(10, 60))
+
+
+def test_a_mended_file_is_read_without_python(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    put(command, table, tmp_path, pa.table({"k": [1], "v": pa.array(["a"], pa.string_view())}))
+    with client.snapshot(table) as snapshot:
+        [fragment] = snapshot.dataset().get_fragments()
+        # Threads that call into Python for a file's bytes can hang it.
+        assert not isinstance(fragment.open(), pa.PythonFile) and fragment.buffer is not None

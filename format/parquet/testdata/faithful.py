@@ -259,6 +259,8 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
     pairs = pa.array([[1, 2]], pa.list_(pa.int64(), 2))
     far, near, wide = dt.date(9999, 12, 31), 10**18, pa.decimal128(30, 0)
     far_ms = (far - dt.date(1970, 1, 1)).days * 86_400_000
+    integers = pa.table(pd.DataFrame({"k": [1, 2], "v": pd.array([1, 2], "Int8")}))
+    whole_prices, narrow_ids = (integers.set_column(1, "v", integers["v"].cast(kind)) for kind in ("double", "int64"))
     deltas = {"use_dictionary": False, "column_encoding": {"v": "DELTA_LENGTH_BYTE_ARRAY"}}
     small = pl.DataFrame(urls(0, 5), schema_overrides={"v": pl.Categorical}).to_arrow()
     usual = pa.table({"k": range(1000), "zero": [1.0] * 1000, "nan": [1.0] * 1000, "id": [b"abc"] * 1000})
@@ -283,6 +285,9 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
         "null-tensor": ("cannot be null", [tensor(1, 2, 3), tensor(2, 2, 3, values=None)]),
         "far-int96": ("", [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")]),
         "fine-int96": ("", [int96(1, near // 1000, "us"), int96(2, near + 1, "ns")]),
+        "whole-prices": ("", [arrow(whole_prices), frame([3, 4], v=[1.5, 2.5])]),
+        "narrow-ids": ("", [arrow(narrow_ids), frame([3], v=[2**60 + 1])]),
+        "unreadable-prices": ("", [arrow(whole_prices.set_column(1, "v", [[1.5, 2.5]]))]),
         "added-ids": ("", [columns(k=[1]), columns(k=[2], id=[2**60 + 1], s=["a"]), frame([3])]),
         "added-ids-alone": ("", [columns(k=[1]), columns(k=[2], id=pa.array([2**63 + 1], pa.uint64()))]),
         "null-ids": ("", [columns(k=[1, 2], id=[5, None]), columns(k=[3], id=[2**60 + 1])]),
@@ -441,6 +446,12 @@ def check_filters(inputs: list[Path], outputs: list[Path]) -> None:
             assert got >= want, f"{equal.__name__} lost the rows {want - got} that have {name} = {value!r}"
 
 
+def encodings(path: Path) -> set[str]:
+    footer = pq.read_metadata(path)
+    groups = map(footer.row_group, range(footer.num_row_groups))
+    return {name for group in groups for i in range(group.num_columns) for name in group.column(i).encodings}
+
+
 def field_ids(paths: list[Path]) -> set[tuple[str, int]]:
     query = f"select name, field_id from parquet_schema({list(map(str, paths))}) where field_id >= 0"
     return set(duckdb.sql(query).fetchall())
@@ -464,6 +475,11 @@ def check(folder: Path) -> int:
         for k, row in want.items():
             assert got[k] == row, f"{reader} read {row} from an input, and {got[k]} from the output"
     check_filters(inputs, outputs)
+    # Other readers, such as fastparquet, misread deltas.
+    shared = set.intersection(*[encodings(path) for path in inputs])
+    for output in outputs:
+        spread = encodings(output) - {"PLAIN", "RLE", "RLE_DICTIONARY"} - shared
+        assert not spread, f"{spread} is not in every input"
     assert field_ids(inputs) == field_ids(outputs)
     for output in outputs:
         metadata = pq.read_metadata(output).metadata or {}

@@ -195,3 +195,18 @@ func TestAListThatIsTooLongIsRefusedBeforeItIsHeld(t *testing.T) {
 		t.Fatalf("%d items were read: %v", got.Len(), err)
 	}
 }
+
+func TestAColumnIndexHasItsBooleansAsTheReferenceImplementationDoes(t *testing.T) {
+	for pages, header := range map[int]string{2: "\x19\x21", 200: "\x19\xf1\xc8\x01"} {
+		index := &footer.ColumnIndex{NullPages: make([]bool, pages), MinValues: make([][]byte, pages), MaxValues: make([][]byte, pages)}
+		index.NullPages[0] = true
+		encoded, err := MarshalIndex(index)
+		if err != nil || !bytes.HasPrefix(encoded, []byte(header+"\x01\x02")) {
+			t.Fatalf("%d pages begin with %x: %v", pages, encoded[:6], err)
+		}
+		var decoded footer.ColumnIndex
+		if _, err := Unmarshal(encoded, &decoded); err != nil || !slices.Equal(decoded.NullPages, index.NullPages) {
+			t.Errorf("%d pages are read as %v: %v", pages, decoded.NullPages, err)
+		}
+	}
+}

@@ -12,8 +12,8 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 )
 
-// A column keeps an encoding that all its inputs have, or gets one of three that pyarrow, DuckDB, polars and Spark
-// read in every way: plain, dictionary, or deltas for integers.
+// A column keeps an encoding that all its inputs have, or gets one of the two that every reader has: plain or dictionary.
+// Deltas are often far smaller, but fastparquet decodes them to other values.
 
 const (
 	// Encodings of numbers are compared on this many values, if a chunk's first page has them.
@@ -82,8 +82,8 @@ func (w *Writer) tryEncodings() error {
 	plan, inputs := w.plan, &w.plan.Inputs
 	least := math.Inf(1)
 	for encoding, wanted := range [...]bool{
-		footer.Plain:             !w.leaf.hasIntegers() || inputs.uses(footer.Plain),
-		footer.DeltaBinaryPacked: w.leaf.hasIntegers(),
+		footer.Plain:             !plan.allows(footer.DeltaBinaryPacked) || inputs.uses(footer.Plain),
+		footer.DeltaBinaryPacked: plan.allows(footer.DeltaBinaryPacked),
 		footer.ByteStreamSplit:   plan.allows(footer.ByteStreamSplit),
 	} {
 		if !wanted {

@@ -1,6 +1,7 @@
 package column
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -82,6 +83,25 @@ func Unmarshal(data []byte, into any) (int, error) {
 // Marshal encodes a Thrift structure.
 func Marshal(structure any) ([]byte, error) {
 	return thrift.Marshal(new(thrift.CompactProtocol), structure)
+}
+
+// MarshalIndex encodes a column index. parquet-go writes a list of booleans with the element type 2 and false as 0.
+// Some readers take only what the reference implementation writes: the type 1, and false as 2.
+func MarshalIndex(index *footer.ColumnIndex) ([]byte, error) {
+	encoded, err := Marshal(index)
+	if err != nil {
+		return nil, err
+	}
+	// The list is the first field. Its header follows the field's, and is followed by its length if that is 15 or more.
+	encoded[1] = encoded[1]&0xf0 | 1
+	first := 2
+	if pages := len(index.NullPages); pages >= 15 {
+		first += len(binary.AppendUvarint(nil, uint64(pages)))
+	}
+	for i, onlyNulls := range index.NullPages {
+		encoded[first+i] = byte(2 - One(onlyNulls))
+	}
+	return encoded, nil
 }
 
 // pageSource walks the pages of one chunk.

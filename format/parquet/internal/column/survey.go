@@ -14,9 +14,11 @@ type Usage struct {
 	// The dictionaries' entries and stored bytes are totals.
 	chunks, filters, dictionaries int64
 	entries, dictionaryBytes      int64
-	// These have a bit for each encoding that the file being surveyed has, and that some file before it lacks.
+	// These have a bit for each encoding and compression that the file being surveyed has, and that some file before it lacks.
 	inFile, notInAll uint32
 }
+
+const firstCodecBit = 16
 
 // textBytes is the size of a Text and of a pointer to it.
 const textBytes = 48
@@ -51,6 +53,7 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 	u.filters += int64(One(chunk.BloomFilterOffset > 0))
 	if uint(chunk.Codec) < uint(len(u.bytes)) {
 		u.bytes[chunk.Codec] += chunk.TotalCompressedSize
+		u.inFile |= 1 << (firstCodecBit + chunk.Codec)
 	}
 	entryBytes := int64(8)
 	if leaf.HasTexts() {
@@ -102,7 +105,7 @@ func (u *Usage) EndFile() { u.inFile, u.notInAll = 0, u.notInAll|^u.inFile }
 // some type, and that reader would lose the rows of the inputs that did not have it.
 func (u *Usage) mayWrite(encoding footer.Encoding) bool {
 	switch encoding {
-	case footer.Plain, footer.RLEDictionary, footer.RLE, footer.DeltaBinaryPacked:
+	case footer.Plain, footer.RLEDictionary:
 		return true
 	default:
 		return u.uses(encoding) && u.notInAll>>encoding&1 == 0
@@ -118,9 +121,13 @@ func (u *Usage) entriesPerDictionary() int {
 // usualEncoding is that of most values.
 func (u *Usage) usualEncoding() footer.Encoding { return footer.Encoding(largest(u.values[:])) }
 
-// usualCodec is the compression of most bytes.
+// usualCodec is the compression of most bytes. Not every reader has Brotli or LZ4, so neither spreads to other rows.
 func (u *Usage) usualCodec() footer.CompressionCodec {
-	return footer.CompressionCodec(largest(u.bytes[:]))
+	codec := footer.CompressionCodec(largest(u.bytes[:]))
+	if (codec == footer.Brotli || codec == footer.Lz4Raw) && u.notInAll>>(firstCodecBit+codec)&1 != 0 {
+		return footer.Snappy
+	}
+	return codec
 }
 
 func largest(counts []int64) (at int) {

@@ -15,6 +15,8 @@ const (
 	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
 	pageItems = 1 << 16
 	pageBytes = 512 << 10
+	// A number takes several times the room in the plain encoding that it does in another.
+	plainPageItems = 1 << 14
 	// Once its dictionary is this large, the rest of a chunk does without. One of texts may grow further while its
 	// entries are used usesPerEntry times each, since it joins those of all the inputs.
 	dictionaryBytes     = 1 << 20
@@ -124,7 +126,7 @@ func (w *Writer) Write(v *Vector) error {
 		to := w.pageEnd(v, from)
 		w.add(v.Slice(from, to))
 		from = to
-		if w.items >= pageItems || len(w.data) >= pageBytes || w.dictionaryIsFull() {
+		if w.items >= w.itemsPerPage() || len(w.data) >= pageBytes || w.dictionaryIsFull() {
 			if err := w.endPage(); err != nil {
 				return err
 			}
@@ -133,9 +135,16 @@ func (w *Writer) Write(v *Vector) error {
 	return nil
 }
 
+func (w *Writer) itemsPerPage() int {
+	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 {
+		return plainPageItems
+	}
+	return pageItems
+}
+
 // pageEnd returns how far the items of v, from from, may go into the current page. A row is never split.
 func (w *Writer) pageEnd(v *Vector, from int) int {
-	to := min(v.Len(), from+pageItems-w.items)
+	to := min(v.Len(), from+w.itemsPerPage()-w.items)
 	if w.encoding != footer.RLEDictionary && w.leaf.HasTexts() {
 		room, end := pageBytes-len(w.data), from
 		for ; end < to && room > 0; end++ {

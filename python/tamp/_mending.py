@@ -1,0 +1,94 @@
+"""Hides from pyarrow what a file's footer says, where that would make it fail or lose rows."""
+
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+
+from . import _thrift
+from ._columns import holds, is_unusual_json, is_view, plain
+from ._marks import parts_of
+
+# The numbers of fields in parquet.thrift.
+_FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
+
+
+def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
+    """Finds views, JSON in large strings, categories in a delta encoding, and lists of fixed size that may be null."""
+    if b"ARROW:schema" not in (footer.metadata or {}):
+        return False
+    for field, chunks in _columns(footer):
+        if holds(field.type, is_view) or holds(field.type, is_unusual_json):
+            return True
+        # The writers that seal their files do neither of these.
+        categories = not is_sealed and holds(field.type, pa.types.is_dictionary)
+        vectors = not is_sealed and holds(field.type, lambda kind: pa.types.is_fixed_size_list(plain(kind)))
+        for chunk in chunks if categories or vectors else ():
+            if categories and {"DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"} & set(chunk.encodings):
+                return True
+            if vectors and (chunk.statistics is None or chunk.statistics.null_count != 0):
+                return True
+    return False
+
+
+def _columns(footer: pq.FileMetaData) -> Iterator[tuple[pa.Field, Iterator[pq.ColumnChunkMetaData]]]:
+    def chunks(leaves: range) -> Iterator[pq.ColumnChunkMetaData]:
+        return (group.column(leaf) for group in map(footer.row_group, range(footer.num_row_groups)) for leaf in leaves)
+
+    first = 0
+    for field in footer.schema.to_arrow_schema():
+        yield field, chunks(range(first, first := first + _count_leaves(field.type)))
+
+
+def _count_leaves(kind: pa.DataType) -> int:
+    kind = plain(kind)
+    return sum(_count_leaves(kind.field(i).type) for i in range(kind.num_fields)) or 1
+
+
+def may_hide_nan(footer: pq.FileMetaData) -> list[str]:
+    """Returns the columns with bounds of floats, from which writers other than Tamp's leave NaN out."""
+    if footer.created_by.startswith("tamp "):
+        return []
+    return [
+        field.name
+        for field, chunks in _columns(footer)
+        if holds(field.type, pa.types.is_floating) and any(c.statistics and c.statistics.has_min_max for c in chunks)
+    ]
+
+
+def has_nan(file: ds.ParquetFileFragment, columns: Sequence[str]) -> bool:
+    for batch in file.to_batches(columns={name: ds.field(name) for name in columns}):
+        for column, values in zip(batch.schema, batch.columns, strict=True):
+            for _, field, (part,) in parts_of(column, [values], ""):
+                if pa.types.is_floating(field.type) and pc.any(part.cast(pa.float64()).is_nan()).as_py():
+                    return True
+    return False
+
+
+def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool) -> bytes:
+    """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats."""
+    metadata = _thrift.of_footer(footer)
+    if types and _FILE_ENTRIES in metadata:
+        entries = metadata[_FILE_ENTRIES][1][1]
+        entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]
+    for group in metadata[_FILE_GROUPS][1][1] if bounds else ():
+        for leaf, chunk in enumerate(group[_GROUP_CHUNKS][1][1]):
+            stored = footer.schema.column(leaf)
+            if stored.physical_type in ("FLOAT", "DOUBLE") or stored.logical_type.type == "FLOAT16":
+                chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
+    return _thrift.as_footer(metadata)
+
+
+def local_copy(pieces: Iterable[bytes]) -> pa.Buffer:
+    """Returns the bytes in a temporary file that lasts as long as the buffer.
+
+    A file object of Python's could change a footer with no copy, but pyarrow's threads then hang the process at its exit.
+    """
+    with tempfile.NamedTemporaryFile() as copy:
+        copy.writelines(pieces)
+        copy.flush()
+        with pa.memory_map(copy.name) as mapped:
+            return mapped.read_buffer()
