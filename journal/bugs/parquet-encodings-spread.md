@@ -1,0 +1,15 @@
+# A merge gave rows an encoding that their reader lacks
+
+**Found by** a model that tested Parquet tables on real processes, with other programs as readers.
+
+**How it showed.** fastparquet read 89,989 of 90,000 integers wrongly after a merge. One input with byte-stream split on integers, or deltas on decimals, made all rows unreadable to DuckDB or polars.
+
+**Cause.** The writer introduced deltas wherever they were smaller, and spread any one input's encoding.
+
+**Fix.** An encoding other than plain and dictionary, and Brotli or LZ4, is written only if every input has it.
+
+**Cost.** Rising integers and times take more bytes. Pages of plain numbers are shorter, so that a seek fetches no more than before.
+
+**Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, which also compares the encodings.
+
+**What did not work.** The first fix kept deltas for integers, since pyarrow, DuckDB, polars and Spark read them. A list of known readers was the mistake.

@@ -1,0 +1,15 @@
+# A merge changed far INT96 dates for polars
+
+**Found by** a model that tested Parquet tables on real processes, with other programs as readers.
+
+**How it showed.** 9999-12-31 became 2262-04-11.
+
+**Cause.** Inputs that differed in Arrow unit were declared as nanoseconds.
+
+**Fix.** The output has the finest unit that reaches all the times. If none holds them all, or the zones differ, the files stay unmerged with the reason.
+
+**Cost.** Where nanoseconds meet another unit, the column is read twice.
+
+**Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, cases `far-int96` and `fine-int96`.
+
+**What did not work.** A mark for the zone would refuse at ingest, but would also refuse the next file of every table that has such a column.

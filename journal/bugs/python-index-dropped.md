@@ -1,0 +1,13 @@
+# An append dropped an index that shared a column's name
+
+**Found by** a model that tested the Python package against a real cluster.
+
+**How it showed.** After `groupby("host").agg({"host": "count"})` the hosts were stored nowhere.
+
+**Cause.** The index was taken for a copy of the column by its name alone.
+
+**Fix.** Their values are compared, and the rows are refused if they differ. An unnamed level beside a copied one is now stored too.
+
+**Cost.** One comparison.
+
+**Test.** `test_an_index_is_never_dropped`.
