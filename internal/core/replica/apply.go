@@ -96,6 +96,7 @@ func (r *Replica) Apply() bool {
 	}
 	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
 		if heavy := r.applyNext(); heavy {
+			r.snapshots.heavyEntries++
 			break
 		}
 	}

@@ -123,20 +123,52 @@ func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
 	l.wantATurn(t)
 }
 
-func TestOtherTablesHaveTurnsAmongReplacementsOfManyPartitions(t *testing.T) {
-	const partitions, writers = 9000, 200
-	l, _ := newLone(t, 0)
-	l.fillTables(t, 1)
+// fillPartitions gives the table "t" a run in window 0 of each.
+func (l *lone) fillPartitions(t *testing.T, partitions int) {
 	fill := &tampv1.CommitRequest{}
 	for i := range partitions {
 		fill.Runs = append(fill.Runs, &tampv1.Run{Partition: fmt.Sprint(i), Files: []*tampv1.File{{Bytes: 1, Rows: 1}}})
 	}
 	wantCommitted(t, l.do(t, commitRuns(l.do(t, beginIngest("t")), fill)))
+}
+
+func (l *lone) replaceWindow(lease *wire.Outcome, window int64) *wire.Command {
+	return commitRuns(lease, &tampv1.CommitRequest{Replace: &tampv1.Replacement{
+		TableId: lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
+	}})
+}
+
+func TestOtherTablesHaveTurnsAmongReplacementsOfManyPartitions(t *testing.T) {
+	const partitions, writers = 9000, 200
+	l, _ := newLone(t, 0)
+	l.fillTables(t, 1)
+	l.fillPartitions(t, partitions)
 	for i, lease := range l.all(t, writers, func(int) *wire.Command { return beginIngest("t") }) {
-		window := int64(1 + i)
-		l.send(commitRuns(lease, &tampv1.CommitRequest{Replace: &tampv1.Replacement{
-			TableId: lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
-		}}))
+		l.send(l.replaceWindow(lease, int64(1+i)))
 	}
 	l.wantATurn(t)
+}
+
+// A log of such entries is small, and takes minutes to apply.
+func TestHeavyEntriesAreAppliedOneAtATimeAndBringOnASnapshot(t *testing.T) {
+	const entries = 1100
+	l, _ := newLone(t, 0)
+	l.fillPartitions(t, 1100)
+	leases := l.all(t, entries, func(int) *wire.Command { return beginIngest("t") })
+	for _, lease := range leases[:3] {
+		l.send(l.replaceWindow(lease, 1))
+		l.Advance(l.now)
+	}
+	for applied := l.appliedEntries; len(l.leader.proposed) > 0; applied = l.appliedEntries {
+		l.finishWrite()
+		if l.Advance(l.now); l.appliedEntries > applied+1 {
+			t.Fatalf("one step applied %d heavy entries", l.appliedEntries-applied)
+		}
+	}
+	for _, lease := range leases[3:] {
+		wantCommitted(t, l.do(t, l.replaceWindow(lease, 1)))
+	}
+	if l.snapshots != 1 {
+		t.Errorf("%d snapshots were begun", l.snapshots)
+	}
 }

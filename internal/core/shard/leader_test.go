@@ -15,17 +15,18 @@ import (
 // A lone is a group of one, whose disk syncs when the test says so.
 type lone struct {
 	*Shard
-	now      time.Duration
-	writing  bool
-	ids      uint64
-	outcomes map[uint64]*wire.Outcome
+	now       time.Duration
+	writing   bool
+	snapshots int
+	ids       uint64
+	outcomes  map[uint64]*wire.Outcome
 }
 
-func (*lone) Send(uint64, *wire.ReplicaMessage) {}
-func (l *lone) Write(*replica.Write)            { l.writing = true }
-func (*lone) SaveSnapshot(uint64, io.WriterTo)  {}
-func (*lone) FetchSnapshot(_, _, _ uint64)      {}
-func (*lone) DeleteSnapshot(uint64)             {}
+func (*lone) Send(uint64, *wire.ReplicaMessage)  {}
+func (l *lone) Write(*replica.Write)             { l.writing = true }
+func (l *lone) SaveSnapshot(uint64, io.WriterTo) { l.snapshots++ }
+func (*lone) FetchSnapshot(_, _, _ uint64)       {}
+func (*lone) DeleteSnapshot(uint64)              {}
 
 func (l *lone) Report(_ uint64, r *wire.Report) {
 	for _, outcome := range r.GetOutcomes() {
