@@ -11,6 +11,7 @@ import (
 // guard keeps web pages of other origins from driving the node through a visitor's browser. A browser
 // cannot reach the gRPC side, which needs HTTP/2: it speaks none without TLS, and with TLS is given HTTP/1.
 func guard(next http.Handler, loopbackOnly bool) http.Handler {
+	next = stateLengths(next, maxHeldAnswerBytes, maxHeldBytes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Content-Security-Policy", "frame-ancestors 'none'")

@@ -1,9 +1,11 @@
 package server_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -88,4 +90,25 @@ func TestANodeThatIsShortOfMemoryRefusesGrowthAndServesTheRest(t *testing.T) {
 	expect(t, n, 429, "n1 is short of memory", "POST", "/v1/tables", `{"name": "t", "format": "f"}`)
 	expect(t, n, 200, "Memory or disk runs short", "GET", "/v1/overview", "")
 	expect(t, n, 200, "lease_ms", "PATCH", "/v1/settings", `{"lease_ms": 5000}`)
+}
+
+func TestEveryAnswerOverHTTP10StatesItsLength(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	expect(t, n, 200, "", "POST", "/v1/tables", `{"name": "t", "format": "f"}`)
+	expect(t, n, 200, "", "POST", "/v1/tables/t/imports", `{"id": 64, "runs": [{"files": [{"path": "old/a", "bytes": 1, "rows": 1}]}]}`)
+	for path, want := range map[string]string{
+		"/v1/tables/t/files": "old/a", "/v1/tables": `"name":"t"`, "/v1/unneeded": "", "/v1/overview": "members", "/metrics": "tamp_",
+	} {
+		conn, err := net.Dial("tcp", n.Address)
+		check(t, err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nHost: localhost\r\n\r\n", path)
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		check(t, err)
+		defer resp.Body.Close()
+		body, err := io.ReadAll(resp.Body)
+		if err != nil || resp.StatusCode != http.StatusOK || resp.ContentLength != int64(len(body)) || !strings.Contains(string(body), want) {
+			t.Errorf("%s: status %d, length %d, %v: %.200s", path, resp.StatusCode, resp.ContentLength, err, body)
+		}
+	}
 }
