@@ -226,3 +226,13 @@ func TestALoneReplicaIsNotSetAsideForADamagedMemberFile(t *testing.T) {
 		t.Errorf("its log is gone: %v", err)
 	}
 }
+
+func TestAMemberWhoseIDWasGivenToAnotherStops(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1).found()
+	second := c.addMember(func(*tampv1.Placement) {})
+	later := proto.CloneOf(second.Placement())
+	later.Version, later.Members[1].Address = 5, "another.invalid:1"
+	if err := second.LearnPlacement(later); err == nil || !strings.Contains(c.failure(second).Error(), "an override has lost") {
+		t.Errorf("it went on as member 2: %v", err)
+	}
+}

@@ -33,6 +33,8 @@ const (
 	invitePatience = 5 * time.Second
 )
 
+var errForgotten = errors.New("this member was added by a change that an override has lost; empty its data folder, and run `tamp node add` again")
+
 func (m *member) placement() *tampv1.Placement { return m.addresses.Placement() }
 
 // Placement returns the newest placement that this node knows, or nil before init. It must not be changed.
@@ -59,6 +61,11 @@ func (n *Node) LearnPlacement(p *tampv1.Placement) error {
 	defer n.savingIdentity.Unlock()
 	if !p.Supersedes(m.placement()) {
 		return nil
+	}
+	if p.Member(m.id).GetAddress() != m.placement().Member(m.id).GetAddress() {
+		// Its id is free, or another node's, whose seats it would take for its own.
+		n.fail(errForgotten)
+		return errForgotten
 	}
 	if err := n.saveIdentity(m, p); err != nil {
 		return err

@@ -101,8 +101,8 @@ func (h *shardHost) checkHandedOver() error {
 	if err := h.awaitStart(); err != nil {
 		return err
 	}
-	seated := false
-	if err := h.call(h.ctx, func(time.Duration) { seated = isSeated(h.shard.Status()) }); err != nil || !seated {
+	holds := false
+	if err := h.call(h.ctx, func(time.Duration) { holds = h.shard.Replica().HoldsSeat() }); err != nil || !holds {
 		return err
 	}
 	h.logger.Error("this replica has not handed over its seat, which has moved, so the data folder is an old copy; its other shards wait for an override")

@@ -1411,7 +1411,9 @@ type SeatReply struct {
 	Standing *Standing `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
 	Commit   *Position `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	// What it replies to.
-	Request       *SeatRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	Request *SeatRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	// The request of a sender that is arriving, or 0.
+	Pending       uint64 `protobuf:"fixed64,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *SeatReply) GetRequest() *SeatRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *SeatReply) GetPending() uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
 }
 
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
@@ -1589,14 +1598,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSeatRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bhandover\x18\x02 \x01(\x06R\bhandover\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xfa\x01\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x94\x02\n" +
 	"\tSeatReply\x12)\n" +
 	"\x06tenure\x18\x01 \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\x06R\agranted\x12/\n" +
 	"\bstanding\x18\x04 \x01(\v2\x13.tamp.wire.StandingR\bstanding\x12+\n" +
 	"\x06commit\x18\x05 \x01(\v2\x13.tamp.wire.PositionR\x06commit\x120\n" +
-	"\arequest\x18\x06 \x01(\v2\x16.tamp.wire.SeatRequestR\arequest*F\n" +
+	"\arequest\x18\x06 \x01(\v2\x16.tamp.wire.SeatRequestR\arequest\x12\x18\n" +
+	"\apending\x18\a \x01(\x06R\apending*F\n" +
 	"\x06Tenure\x12\x12\n" +
 	"\x0eTENURE_HOLDING\x10\x00\x12\x13\n" +
 	"\x0fTENURE_ARRIVING\x10\x01\x12\x13\n" +

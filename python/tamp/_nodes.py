@@ -168,9 +168,8 @@ class Nodes:
         """Learns which cluster the addresses are of, or follows one that was restored from it and has replaced it."""
         found: dict[str, Message] = {}
         denial: Error | None = None
-        # A stranger may answer at a stray address while the client's own cluster is down, so one address is not enough.
-        enough = bool(self._cluster) or ",".join(self._addresses) == LOCAL_CLUSTER
-        for address in self._addresses[self._preferred :] + self._addresses[: self._preferred]:
+        addresses = self._addresses
+        for address in addresses[self._preferred :] + addresses[: self._preferred]:
             try:
                 status = self._ask(address, "GET", "/v1/status", None, patience, None)[0]
             except _TryAgainError:
@@ -178,22 +177,25 @@ class Nodes:
             except Error as error:
                 denial = error
                 continue
-            genesis = status.get("genesis")
-            if not genesis:
+            if not status.get("genesis"):
                 continue
-            found[address], cluster = genesis, int(genesis["cluster_id"])
-            members = (status.get("placement") or genesis)["members"]
-            listed = {member["address"] for member in members}
-            size = sum(member.get("state") != "MEMBER_STATE_REMOVED" for member in members)
-            own = [
-                a for a in self._addresses if (int(found[a]["cluster_id"]) == cluster if a in found else a in listed)
-            ]
-            if cluster == self._cluster or (not self._cluster and 2 * len(own) > len(self._addresses)):
+            found[address], cluster = status, _cluster_of(status)
+            # Another cluster may be on the machines of dead members, so a list is enough only if all is well.
+            listed = status.get("ready") and _count(status, addresses, found) == len(addresses)
+            answered = sum(_cluster_of(other) == cluster for other in found.values())
+            if cluster == self._cluster or (not self._cluster and (listed or 2 * answered > len(addresses))):
                 self._cluster = cluster
                 return
-            enough = enough or len(own) >= max(2, min(len(self._addresses) / 2, size))
+        enough = bool(self._cluster) or ",".join(addresses) == LOCAL_CLUSTER
+        for status in found.values():
+            own = _count(status, addresses, found)
+            if not self._cluster and 2 * own > len(addresses):
+                self._cluster = _cluster_of(status)
+                return
+            # A stranger may answer at a stray address while the client's own cluster is down, so one is not enough.
+            enough = enough or own >= max(2, min(len(addresses) / 2, len(_members_of(status))))
         origin = f"{self._cluster:016x}-" if self._cluster else ""
-        choices = {a: int(g["cluster_id"]) for a, g in found.items() if g["restored_from"].startswith(origin)}
+        choices = {a: _cluster_of(s) for a, s in found.items() if s["genesis"]["restored_from"].startswith(origin)}
         if len(set(choices.values())) > 1:
             places = ", ".join(f"{address} is in {cluster:016x}" for address, cluster in sorted(choices.items()))
             raise RefusedError("CONFLICT", f"the addresses are of different clusters ({places}); give the nodes of one")
@@ -234,6 +236,23 @@ class Nodes:
         if self._tls:
             return http.client.HTTPSConnection(address, context=self._tls)
         return http.client.HTTPConnection(address)
+
+
+def _cluster_of(status: Message) -> int:
+    return int(status["genesis"]["cluster_id"])
+
+
+def _members_of(status: Message) -> list[str]:
+    """Where the members are now, since an address that one has left may be another cluster's."""
+    # A node of an earlier release gives only its placement, or its genesis.
+    members = (status.get("placement") or status["genesis"])["members"]
+    return status.get("addresses") or [m["address"] for m in members if m.get("state") != "MEMBER_STATE_REMOVED"]
+
+
+def _count(status: Message, addresses: Sequence[str], found: dict[str, Message]) -> int:
+    """How many of the addresses are in a cluster, by their own word or else by its list of members."""
+    listed = _members_of(status)
+    return sum(_cluster_of(found[a]) == _cluster_of(status) if a in found else a in listed for a in addresses)
 
 
 def _decode(status: int, text: bytes) -> list[Message]:

@@ -19,6 +19,8 @@ import (
 // To the rest of the group that is a restart with an intact disk. It is safe because a generation's state is passed on
 // only once: the holder grants one request, and each side forgets the request unless its sync marker vouches for its
 // disk. Whenever no handover can be had, the arriving replica recovers the seat through a census, as if it had lost its disk.
+//
+// A group of one has no census. So a grant is used even if the placement has moved on since, and the seat then moves again.
 
 const (
 	// An arriving replica takes a member for running if it has said so this recently.
@@ -39,6 +41,8 @@ type handover struct {
 	replies  map[uint64]*wire.SeatReply
 	beganAt  uint64
 	caughtUp bool
+	// hopefulAt is the last tick at which a lone replica had not ruled out a handover.
+	hopefulAt uint64
 	// copied is the reply whose log is being copied.
 	copied *wire.SeatReply
 }
@@ -67,7 +71,7 @@ func (r *Replica) bootEmptyDuringMove() {
 func (r *Replica) beginArrival() {
 	r.handover = handover{
 		tenure: wire.Tenure_TENURE_ARRIVING, request: r.random.Uint64() | 1,
-		replies: map[uint64]*wire.SeatReply{}, beganAt: r.ticks,
+		replies: map[uint64]*wire.SeatReply{}, beganAt: r.ticks, hopefulAt: r.ticks,
 	}
 	if r.origin != wire.Origin_ORIGIN_EMPTY {
 		r.origin = wire.Origin_ORIGIN_OLD
@@ -130,20 +134,59 @@ func (r *Replica) receiveSeatRequest(p *peer, m *wire.SeatRequest) {
 	}
 	if r.handover.tenure == wire.Tenure_TENURE_DEPARTED {
 		reply.Granted = r.handover.request
+	} else if len(r.peers) == 0 {
+		reply.Pending = r.handover.request
 	}
 	r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_SeatReply{SeatReply: reply}})
 }
 
 func (r *Replica) tickArrival() {
-	if r.handover.tenure != wire.Tenure_TENURE_ARRIVING || r.ticks%resendTicks != 0 || r.placed(r.seat).GetHolder() != r.cfg.ID {
-		return
+	arriving, placed := r.handover.tenure == wire.Tenure_TENURE_ARRIVING, r.placed(r.seat).GetHolder() == r.cfg.ID
+	switch {
+	case r.ticks%resendTicks != 0:
+	case arriving && len(r.peers) == 0:
+		if !placed || !r.mustRecoverSeat() {
+			r.handover.hopefulAt = r.ticks
+		}
+		r.requestSeat()
+	case arriving && placed && r.copying == nil && r.mustRecoverSeat():
+		r.recoverSeat()
+	case arriving && placed:
+		r.requestSeat()
+	case r.awaitsGrantee():
+		question := &wire.SeatRequest{Epoch: r.placed(r.seat).GetEpoch(), Handover: r.handover.request}
+		r.sendSynced(r.outsider(r.generations[r.self].GetHolder()), &wire.ReplicaMessage{Body: &wire.ReplicaMessage_SeatRequest{SeatRequest: question}})
 	}
-	if r.copying == nil && r.mustRecoverSeat() {
-		r.handover.tenure, r.handover.request = wire.Tenure_TENURE_HOLDING, 0
-		r.beginRecovery()
-		return
+}
+
+func (r *Replica) recoverSeat() {
+	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_HOLDING, 0
+	r.beginRecovery()
+}
+
+// stranded returns the census that a lone arriving replica would begin, once it has found that no handover can be had, or else nil.
+// Only an override could end that census, and the replies may have been out of date. So it goes on asking until an operator decides.
+func (r *Replica) stranded() *recovery.Census {
+	if len(r.peers) > 0 || r.handover.tenure != wire.Tenure_TENURE_ARRIVING || r.ticks-r.handover.hopefulAt < replyTicks {
+		return nil
 	}
-	r.requestSeat()
+	return recovery.NewCensus(r.seat, r.log.seats, r.standing())
+}
+
+// awaitsGrantee reports whether a lone replica is owed the seat that it has granted. It keeps the grant until that is used or lost.
+func (r *Replica) awaitsGrantee() bool {
+	return len(r.peers) == 0 && r.handover.tenure == wire.Tenure_TENURE_DEPARTED && r.handover.request != 0 && r.isOwedSeat() &&
+		slices.Contains(r.placed(r.seat).GetFormer(), r.generations[r.self].GetHolder())
+}
+
+// isGranted reports whether some member has said that it has granted a request.
+func (h *handover) isGranted(request uint64) bool {
+	for _, reply := range h.replies {
+		if request != 0 && reply.GetGranted() == request {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) requestSeat() {
@@ -179,7 +222,7 @@ func (r *Replica) mustRecoverSeat() bool {
 	h := &r.handover
 	for _, member := range r.placed(r.seat).GetFormer() {
 		reply := h.replies[member]
-		cannotGrant := reply.GetTenure() != wire.Tenure_TENURE_HOLDING && reply.GetGranted() != h.request
+		cannotGrant := reply.GetTenure() != wire.Tenure_TENURE_HOLDING && reply.GetGranted() != h.request && !h.isGranted(reply.GetPending())
 		silent := r.ticks-max(r.outsider(member).heardAt, h.beganAt) >= holderSilenceTicks
 		dispensable := silent && r.runningPeers() > len(r.seats)/2
 		if !cannotGrant && !dispensable {
@@ -192,11 +235,16 @@ func (r *Replica) mustRecoverSeat() bool {
 func (r *Replica) receiveSeatReply(p *peer, m *wire.SeatReply) {
 	h := &r.handover
 	current := m.GetRequest().GetHandover() == h.request && m.GetRequest().GetEpoch() == r.placed(r.seat).GetEpoch()
+	if current && r.awaitsGrantee() && p.member == r.generations[r.self].GetHolder() && m.GetPending() != h.request {
+		r.beginArrival()
+		return
+	}
 	if h.tenure != wire.Tenure_TENURE_ARRIVING || !current || len(m.GetStanding().GetGenerations()) != len(r.generations) {
 		return
 	}
 	h.replies[p.member] = m
-	if r.copying != nil || !slices.Contains(r.placed(r.seat).GetFormer(), p.member) {
+	seat := r.placed(r.seat)
+	if r.copying != nil || m.GetGranted() != h.request && (seat.GetHolder() != r.cfg.ID || !slices.Contains(seat.GetFormer(), p.member)) {
 		return
 	}
 	last := recovery.PositionOf(m.GetStanding().GetLast())

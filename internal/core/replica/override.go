@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -22,6 +23,9 @@ func (r *Replica) Override(_ time.Duration) error {
 	if donor, err := r.OverrideDonor(); donor == 0 {
 		return err
 	}
+	if r.stranded() != nil {
+		r.recoverSeat()
+	}
 	r.census.Trust()
 	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.seat
 	r.disk.dirty = true
@@ -37,13 +41,14 @@ func (r *Replica) Override(_ time.Duration) error {
 // OverrideDonor returns the member whose log an override would take now, or 0 if this replica is not
 // waiting. It fails if the disks that have replied are too few.
 func (r *Replica) OverrideDonor() (uint64, error) {
-	if r.census == nil || r.copying != nil {
+	census := cmp.Or(r.census, r.stranded())
+	if census == nil || r.copying != nil {
 		return 0, nil
 	}
-	if !r.census.Trustworthy() {
-		return 0, errors.New("cannot override: " + r.census.Explain(r.nameOfHolder))
+	if !census.Trustworthy() {
+		return 0, errors.New("cannot override: " + census.Explain(r.nameOfHolder))
 	}
-	best, _ := r.census.Proof()
+	best, _ := census.Proof()
 	return r.memberIn(best.Donor), nil
 }
 

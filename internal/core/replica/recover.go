@@ -89,9 +89,14 @@ func (r *Replica) beginRecovery() {
 	r.copyIfProven()
 }
 
+// HoldsSeat reports whether this replica takes itself for its seat's holder, with a good disk.
+func (r *Replica) HoldsSeat() bool {
+	return r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.origin == wire.Origin_ORIGIN_RECOVERED
+}
+
 // Distrust takes word that the disk on which this replica booted was an old copy.
 func (r *Replica) Distrust() {
-	if r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.origin == wire.Origin_ORIGIN_RECOVERED {
+	if r.HoldsSeat() {
 		r.origin = wire.Origin_ORIGIN_OLD
 		r.beginRecovery()
 	}

@@ -218,6 +218,11 @@ func (r *Replica) Status() Status {
 	switch {
 	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
 		s.State = tampv1.ReplicaState_REPLICA_STATE_DEPARTED
+		if r.awaitsGrantee() {
+			s.Recovery = "waiting for " + r.name(r.generations[r.self].GetHolder()) + ", which may have later changes. If its disk is lost, start it empty with --name and --join, and override"
+		}
+	case r.stranded() != nil:
+		s.Recovery = r.stranded().Explain(r.nameOfHolder)
 	case r.handover.tenure == wire.Tenure_TENURE_ARRIVING:
 		s.State, s.Recovery = tampv1.ReplicaState_REPLICA_STATE_ARRIVING, r.explainArrival()
 	case r.copying != nil:

@@ -23,7 +23,7 @@ func (r *Replica) SetSeats(seats []*tampv1.Seat) {
 	case r.handover.tenure == wire.Tenure_TENURE_HOLDING:
 		// A move was cancelled before this replica stopped.
 		r.adoptEpoch()
-	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
+	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED && !r.awaitsGrantee():
 		r.beginArrival()
 	}
 }
