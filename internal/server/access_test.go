@@ -173,6 +173,7 @@ const (
 	ownTables = "BeginIngest FindObject Pin ListFiles GetTable CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
+	noTables  = "ListAddresses"
 )
 
 // aim makes a request name a table, in whichever field it has for that.
@@ -196,7 +197,7 @@ func TestEveryCallWithACredentialForSomeTables(t *testing.T) {
 	conn := s.dial(0, withTLS(s.tls))
 	walkTables := func(call string, denied func(table string) bool) {
 		for _, table := range []string{"ours/t", "t", "ourselves"} {
-			allowed := slices.Contains(strings.Fields(ownLeases), call) || table == "ours/t" && slices.Contains(strings.Fields(ownTables), call)
+			allowed := slices.Contains(strings.Fields(ownLeases+" "+noTables), call) || table == "ours/t" && slices.Contains(strings.Fields(ownTables), call)
 			if denied(table) == allowed {
 				t.Errorf("%s of %q: allowed is %v, want %v", call, table, !allowed, allowed)
 			}
