@@ -8,10 +8,12 @@ An override on a copy of one folder began a new series of stamps, so it was the 
 **Fix.** A data folder has a file that records its own time of birth, which no copying tool keeps. For an earlier release's folder, a file that was changed before it was made gives the copy away.
 If most members are on copies at a cold start, each shard logs a trouble that only `--accept-store` ends. An override is refused if the store has later stamps than the disks, and gets another within 9 s.
 
+A copy could also stamp in the moment before its cold start was logged, and so stop its running original. The stamper now always logs a step, which follows that entry, and looks again before it writes.
+
 **What is left.** An image of a whole disk is the same in every way that a program can see, so one that runs while its original is stopped passes for a restart. So does a copy of an earlier release's folder that keeps no times.
 
 **Cost.** After moving all the folders by copying, an operator must accept the store. An override from a stale disk takes 9 s more.
 
-**Tests.** `TestACopyOfTheDataFoldersWaitsForAnOperator`, `TestACopyDeletesNothingAfterItsPause`, `TestAnOverrideIsRefusedIfTheClusterHasGoneOnElsewhere`, and those of `internal/server/home`.
+**Tests.** `TestACopyOfTheDataFoldersWaitsForAnOperator`, `TestACopyDeletesNothingAfterItsPause`, `TestALeaderThatHasYetToLogItsColdStartWritesNoStamp`, `TestAnOverrideIsRefusedIfTheClusterHasGoneOnElsewhere`, and those of `internal/server/home`.
 
 **Rejected.** Going by the machine's id or the addresses: a rescheduled container would stop backups. Going by one member's folder: that is also an old disk, or a member's move.

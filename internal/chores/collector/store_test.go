@@ -1,8 +1,10 @@
 package collector
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -19,6 +21,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -47,7 +50,8 @@ func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]e
 	return (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), store, round)
 }
 
-func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {
+// faultyStore changes the first byte that is read of an object named "damaged", and keeps no checksum of one named "unsummed".
+func faultyStore(t *testing.T) *s3store.Store {
 	config := storetest.Start(t).Store
 	target, err := url.Parse(config.Endpoint)
 	if err != nil {
@@ -57,20 +61,44 @@ func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {
 	proxy.ModifyResponse = func(r *http.Response) error {
 		switch name := path.Base(r.Request.URL.Path); {
 		case name == "damaged" && r.Request.Method == http.MethodGet:
-			_ = r.Body.Close()
-			r.Body = io.NopCloser(strings.NewReader("abd"))
+			data, err := io.ReadAll(r.Body)
+			if err := errors.Join(err, r.Body.Close()); err != nil {
+				return err
+			}
+			data[0]++
+			r.Body = io.NopCloser(bytes.NewReader(data))
 		case name == "unsummed":
 			maps.DeleteFunc(r.Header, func(header string, _ []string) bool { return strings.HasPrefix(header, "X-Amz-Checksum") })
 		}
 		return nil
 	}
 	front := httptest.NewServer(proxy)
-	defer front.Close()
+	t.Cleanup(front.Close)
 	store, err := s3store.Open(&tampv1.Store{Endpoint: front.URL, Bucket: config.Bucket}, s3store.WithKeys(storetest.AccessKey, storetest.SecretKey))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer store.Close()
+	t.Cleanup(store.Close)
+	return store
+}
+
+func TestALargeOutputThatRotsBehindTheStoresChecksumIsFound(t *testing.T) {
+	store, data := faultyStore(t), make([]byte, 1<<20)
+	if err := store.Put(t.Context(), "damaged", bytes.NewReader(data), int64(len(data))); err != nil {
+		t.Fatal(err)
+	}
+	unsound, err := checkWith(t, store, &tampv1.File{Path: "damaged", Bytes: uint64(len(data)), Checksum: new(crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(unsound) == 0 {
+		err = errors.New("the output passes for sound, so its inputs would go")
+	}
+	known.Bug(t, err)
+}
+
+func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {
+	store := faultyStore(t)
 	for name, want := range map[string]error{"sound": nil, "damaged": s3store.ErrDiffers, "unsummed": s3store.ErrNoChecksum} {
 		if err := store.Put(t.Context(), name, strings.NewReader("abc"), 3); err != nil {
 			t.Fatal(err)

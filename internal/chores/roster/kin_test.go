@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 func (c *cluster) must(err error) {
@@ -204,5 +206,26 @@ func TestACopyDeletesNothingAfterItsPause(t *testing.T) {
 		c.wantAfterAWhile(kept, files...)
 		c.acceptStore()
 		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestALeaderThatHasYetToLogItsColdStartWritesNoStamp(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.ingest(1)
+		time.Sleep(time.Second)
+		stamps := func() []s3store.Entry {
+			found, _ := c.store.List(c.Context(), "tamp/stamps/", "")
+			return found
+		}
+		before := stamps()
+		c.look(func(*catalog.Catalog) {
+			c.first = &wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}}
+		})
+		if time.Sleep(50 * time.Second); !slices.Equal(stamps(), before) {
+			t.Errorf("the stamps were %v, and are %v", before, stamps())
+		}
+		if time.Sleep(time.Minute); slices.Equal(stamps(), before) {
+			t.Error("no stamp follows the pause")
+		}
 	})
 }

@@ -137,6 +137,8 @@ type cluster struct {
 	loop    sync.Mutex
 	catalog *catalog.Catalog
 	claims  uint64
+	// If set, it is logged ahead of the next command, as a new leader's first entry is.
+	first *wire.Command
 }
 
 // Long enough for every chore, the slowest sweep included, to have had several turns.
@@ -212,6 +214,10 @@ func (c *cluster) look(f func(*catalog.Catalog)) {
 
 func (c *cluster) try(cmd *wire.Command) (outcome *wire.Outcome) {
 	c.look(func(state *catalog.Catalog) {
+		if c.first != nil {
+			state.Apply(&wire.Entry{TimeMs: time.Since(epoch).Milliseconds(), Commands: []*wire.Command{c.first}})
+			c.first = nil
+		}
 		outcome = state.Apply(&wire.Entry{TimeMs: time.Since(epoch).Milliseconds(), Commands: []*wire.Command{cmd}})[0]
 	})
 	return outcome

@@ -277,11 +277,14 @@ func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
 	return v, nil, errMoving
 }
 
+// urgent reports whether an operator has decided that the store is this shard's, so that even a cold start delays no stamp.
+func (v view) urgent() bool { return v.lostHistory || v.stamps.GetTrouble() != "" && !v.current }
+
 func (s *Stamper) due(v view) bool {
 	switch {
 	case v.settings.GetStore().GetEndpoint() == "":
 		return false
-	case v.lostHistory, v.stamps.GetTrouble() != "" && !v.current:
+	case v.urgent():
 		return true
 	case v.coldStart:
 		return false
@@ -311,9 +314,11 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	waitsOutColdStart := !v.urgent()
 	if !v.current {
 		err = s.start(ctx, v, found)
-	} else if v.stamps.GetNamed() == nil {
+	} else {
+		// It is logged even if one is named already, and then changes nothing. A new leader logs a cold start before it.
 		next := &wire.Stamp{Counter: v.stamps.GetWritten().GetCounter() + 1, Random: s.env.Uint64()}
 		err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_NAME, Stamp: next})
 	}
@@ -321,7 +326,7 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err == nil {
 		err = s.shard.Read(ctx, v.take)
 	}
-	if err != nil || !v.current || v.stamps.GetNamed() == nil {
+	if err != nil || !v.current || v.stamps.GetNamed() == nil || v.coldStart && waitsOutColdStart {
 		return idleRest, err
 	}
 	if err := s.write(ctx, v); err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {

@@ -46,6 +46,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
+	if exported && t.exported && c.AtLevel2() && (req.GetDrop() != nil || req.GetRemove() != nil) {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
+	}
 	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {
 		return refusal
 	}

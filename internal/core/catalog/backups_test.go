@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,5 +207,47 @@ func BenchmarkBackupHold(b *testing.B) {
 			b.StopTimer()
 			b.ReportMetric(float64(c.end(1).Microseconds()), "µs/longest-release")
 		})
+	}
+}
+
+func TestABackupFromBeforeAnUndoHoldsObjectsThatAreImportedAgain(t *testing.T) {
+	c := newBackedUp()
+	importInto := func(table *Table) {
+		c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(table.ID()), Runs: []*tampv1.Run{oldRun(0)}}}})
+	}
+	first := c.Table("t")
+	spec := first.Spec()
+	importInto(first)
+	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+	c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(first.ID()), Undo: true}}})
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	importInto(c.Table("t"))
+	c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{}}}})
+	if c.finishTidying(); c.Table("t") == first || c.GarbageFiles() != 0 {
+		t.Fatalf("beside the backup, there are %d files of garbage", c.GarbageFiles())
+	}
+	if c.end(1); c.GarbageFiles() != 1 {
+		t.Errorf("once it is gone, there are %d files of garbage", c.GarbageFiles())
+	}
+}
+
+func TestAnExportedTableLosesNoCellOrFile(t *testing.T) {
+	c := newBackedUp()
+	c.do(c.beginIngest(1))
+	paths, _ := liveIn(c.Catalog)
+	alter := func(req *tampv1.AlterTableRequest) *tampv1.Refusal {
+		req.Table = "t"
+		return c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}).GetRefusal()
+	}
+	alter(&tampv1.AlterTableRequest{DeletingPaused: new(true), Exported: new(true)})
+	for path := range paths {
+		for _, req := range []*tampv1.AlterTableRequest{{Drop: &tampv1.Cells{}}, {Remove: &tampv1.FileRemoval{Path: path}}} {
+			if refusal := alter(req); !strings.Contains(refusal.GetReason(), "was exported") {
+				t.Errorf("%v gave %v", req, refusal)
+			}
+		}
+	}
+	if files := c.Table("t").Info().GetFiles(); files != 1 {
+		t.Errorf("the table has %d files", files)
 	}
 }

@@ -44,8 +44,8 @@ func (c *Catalog) RefuseWhileForgetful(cmd *wire.Command) *wire.Outcome {
 	}
 	// A table is dropped only once its deleting is resumed.
 	alter := cmd.GetAlterTable()
-	resumes := alter != nil && (alter.DeletingPaused != nil && !*alter.DeletingPaused || alter.Exported != nil && !*alter.Exported)
-	if !resumes && cmd.GetBeginIngest() == nil && cmd.GetTakeBlock() == nil && cmd.GetImport() == nil {
+	changes := alter != nil && (alter.Drop != nil || alter.Remove != nil || alter.DeletingPaused != nil && !*alter.DeletingPaused || alter.Exported != nil && !*alter.Exported)
+	if !changes && cmd.GetBeginIngest() == nil && cmd.GetTakeBlock() == nil && cmd.GetImport() == nil {
 		return nil
 	}
 	const retryAfterMs = 200

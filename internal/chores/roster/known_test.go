@@ -1,0 +1,57 @@
+package roster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// unlessAfterAWhile returns an error unless the store then has, or lacks, an object.
+func (c *cluster) unlessAfterAWhile(present bool, path string) error {
+	time.Sleep(aWhile)
+	if _, found := c.store.copyOfDisk()[path]; found != present {
+		return fmt.Errorf("is %s in the store? %t", path, found)
+	}
+	return nil
+}
+
+func TestAnUploadFromBeforeAnOverrideIsDeleted(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		lease := c.apply(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+		c.stop()
+		c.apply(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: lease.Lease.Token}}})
+		orphan := rules.Prefix(lease.Root, catalog.TableID(lease.TableId), lease.Lease.Token) + "f"
+		c.putBack(disk{orphan: nil})
+		c = c.override(c.snapshot()).settled()
+		c.resumeDeleting()
+		known.Bug(c.T, c.unlessAfterAWhile(deleted, orphan))
+	})
+}
+
+func TestABackupThatAnOverrideForgotExpires(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		old, forgotten := c.snapshot(), c.backUp()
+		c = c.override(old).settled()
+		c.backUp()
+		c.backUp()
+		known.Bug(c.T, c.unlessAfterAWhile(deleted, "tamp/backups/"+forgotten.String()+"/complete"))
+	})
+}
+
+func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		c.stop()
+		image := start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		image.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}})
+		image.merge()
+		known.Bug(c.T, image.unlessAfterAWhile(kept, files[0]))
+	})
+}
