@@ -3,6 +3,7 @@
 package parquet_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/tamp/format"
 )
 
 var (
@@ -62,6 +65,15 @@ func mergeCase(t *testing.T, folder string) (refused int) {
 		if err := os.Remove(path); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if strings.HasPrefix(filepath.Base(folder), "unmergeable") {
+		if _, err := tb.tryMerge(tb.runs); !errors.Is(err, format.ErrUnsupported) {
+			t.Errorf("the merge gave %v", err)
+		}
+		if err := os.RemoveAll(folder); err != nil {
+			t.Fatal(err)
+		}
+		return 0
 	}
 	// These inputs are as earlier releases left some outputs.
 	if err := tb.scanStrictly(t); (err != nil) != strings.HasPrefix(filepath.Base(folder), "unreadable") {

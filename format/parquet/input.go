@@ -45,6 +45,7 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 		if in.schema, err = newSchema(metadata.Schema, metadata.KeyValues); err != nil {
 			return nil, err
 		}
+		in.schema.rows = metadata.NumRows
 	}
 	for _, group := range metadata.RowGroups {
 		if group.NumRows == 0 {

@@ -3,7 +3,9 @@ package parquet
 import (
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -87,7 +89,7 @@ func unionMetadata(inputs []*schema) keyValues {
 	}
 	var out keyValues
 	for _, kv := range agreed(lists) {
-		if _, repeated := out.get(kv.Key); !repeated && kv.Key != arrowKey {
+		if _, repeated := out.get(kv.Key); !repeated && kv.Key != arrowKey && !inputs[0].countsRows(kv) {
 			out = append(out, kv)
 		}
 	}
@@ -95,6 +97,13 @@ func unionMetadata(inputs []*schema) keyValues {
 		out = union(out, inputs)
 	}
 	return out
+}
+
+var countName = regexp.MustCompile(`(?i)rows|records|count|length`)
+
+// countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
+func (s *schema) countsRows(kv footer.KeyValue) bool {
+	return kv.Value == strconv.FormatInt(s.rows, 10) && countName.MatchString(kv.Key)
 }
 
 // object is decoded JSON. The functions that look into one return nil for a member that is missing or of another type.

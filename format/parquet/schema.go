@@ -27,6 +27,8 @@ type schema struct {
 	metadata keyValues
 	// arrow is nil if the file has no Arrow schema.
 	arrow *arrow.Schema
+	// rows is the count of the first file that has the schema.
+	rows int64
 }
 
 // node is a column, or a part of a nested one.

@@ -285,6 +285,9 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
         "null-tensor": ("cannot be null", [tensor(1, 2, 3), tensor(2, 2, 3, values=None)]),
         "far-int96": ("", [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")]),
         "fine-int96": ("", [int96(1, near // 1000, "us"), int96(2, near + 1, "ns")]),
+        "row-counts": ("", [arrow(pa.table({"k": [k]}, metadata={"num_rows": "1", "version": "1"})) for k in range(2)]),
+        "unmergeable-zones": ("", [int96(1, near, "ns", "Asia/Tokyo"), int96(2, near, "ns")]),
+        "unmergeable-units": ("", [int96(1, far_ms, "ms"), int96(2, near + 1, "ns")]),
         "whole-prices": ("", [arrow(whole_prices), frame([3, 4], v=[1.5, 2.5])]),
         "narrow-ids": ("", [arrow(narrow_ids), frame([3], v=[2**60 + 1])]),
         "unreadable-prices": ("", [arrow(whole_prices.set_column(1, "v", [[1.5, 2.5]]))]),
@@ -484,6 +487,7 @@ def check(folder: Path) -> int:
     for output in outputs:
         metadata = pq.read_metadata(output).metadata or {}
         assert all("bbox" not in c for c in json.loads(metadata.get(b"geo", "{}")).get("columns", {}).values())
+        assert folder.name != "row-counts" or (metadata.get(b"num_rows"), metadata[b"version"]) == (None, b"1")
         assert len(inputs) == 1 or b"file" not in metadata, "one input's metadata was kept"
     return compared
 

@@ -1,0 +1,15 @@
+# A merge kept a count of rows that was false of its output
+
+**Found by** a model that read the code.
+
+**How it showed.** Two files of one row, each with `num_rows=1` in its metadata, merged into a file of two rows that said the same.
+
+**Cause.** An entry that Tamp does not know is kept if every input has it.
+
+**Fix.** An entry is left out if its name speaks of a count, and its value is the file's own count of rows.
+
+**Cost.** None.
+
+**Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, case `row-counts`.
+
+**What did not work.** No rule tells every entry about a file from one about its values. Leaving out all that are unknown would lose units, owners and the writer's time zone, so the others are still kept.
