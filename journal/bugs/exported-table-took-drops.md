@@ -9,3 +9,5 @@
 **Fix.** From level 2 both are refused, as a write is. After a restore or an override they wait until the exports are known. Retention goes on, since the importer has its own.
 
 **Test.** `TestAnExportedTableLosesNoCellOrFile`.
+
+A new or shorter retention erased rows in the same way, and is refused too: `TestScripts/exported-retention.txt`.

@@ -46,7 +46,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
-	if exported && t.exported && c.AtLevel2() && (req.GetDrop() != nil || req.GetRemove() != nil) {
+	if exported && t.exported && c.AtLevel2() && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
 	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {
@@ -91,6 +91,12 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		c.observer.Forced(t, req.GetMerge())
 	}
 	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
+}
+
+// shortenedBy reports whether a retention would drop windows sooner than the table's own, which an export carries.
+func (t *tableState) shortenedBy(r *tampv1.Retention) bool {
+	had := t.retention
+	return r.GetSeconds() != 0 && (had == nil || r.GetSeconds()+r.GetWindowSeconds() < had.GetSeconds()+had.GetWindowSeconds())
 }
 
 // fingerprintOf leaves out where a file to remove is, since a node fills that in, and finds no file for a retry.
