@@ -180,7 +180,7 @@ func (b *blocks) leave(t *knownTable) bool {
 func (b *blocks) learn(t *knownTable, answer *tampv1.Answer) {
 	lease := answer.GetLease()
 	t.answer, t.folder = answer, lease.GetPrefix()[:strings.LastIndexByte(lease.GetPrefix(), '/')+1]
-	if shards := b.credits(); lease != nil && int(lease.GetToken().GetShard()) < len(shards) {
+	if shards := b.credits(); lease != nil && !lease.GetAskAgain() && int(lease.GetToken().GetShard()) < len(shards) {
 		t.credit, t.news = shards[lease.GetToken().GetShard()], t.asking.news
 		t.origin, t.spec, t.store = t.credit.originOf(lease), lease.GetTable(), lease.GetStore()
 		t.id, t.revision, t.durationMs, t.storeMoved = lease.GetTableId(), lease.GetRevision(), lease.GetDurationMs(), lease.GetStoreMoved()

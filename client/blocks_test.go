@@ -240,3 +240,41 @@ func TestATokenIsRenewedByTheLeaseOfItsOwnBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterWithABlockIsHeldBackByABacklogThatOthersMade(t *testing.T) {
+	t.Parallel()
+	ctx, node := timeout(t, time.Minute), servertest.Start(t, 1, 1, 1, &tampv1.Settings{LeaseMs: 3_600_000})[0]
+	idle, busy := clientOf(t, node), clientOf(t, node)
+	ok(busy.CreateTable(ctx, &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{FanIn: 2, MaxBacklogRuns: 10}}))
+	ok(busy.CreateTable(ctx, &tampv1.TableSpec{Name: "other", Format: "f"}))
+	// The writer's session also hears what it is to forget by the time of this answer.
+	hear := func() {
+		ok(idle.Do(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: "other"}}}))
+	}
+	fromBlock := func() bool {
+		hear()
+		hear()
+		ingest := ok(idle.BeginIngest(ctx, "t"))
+		defer ingest.Close()
+		return ingest.GetToken().GetTableId() != 0
+	}
+	for !fromBlock() {
+		check(ctx.Err())
+	}
+	for round := range 2 {
+		ingest := ok(busy.BeginIngest(ctx, "t"))
+		var runs []*tampv1.Run
+		for i := range 40 {
+			runs = append(runs, &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path(fmt.Sprint(i)), Bytes: 1, Rows: 1}}})
+		}
+		ok(ingest.Commit(ctx, runs...))
+		hear()
+		hear()
+		if _, err := idle.BeginIngest(timeout(t, 300*time.Millisecond), "t"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("round %d: an ingest into a table that is over its limit got %v", round, err)
+		}
+		ok(busy.AlterTable(ctx, &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{All: true}}))
+		fromBlock()
+		fromBlock()
+	}
+}

@@ -158,3 +158,34 @@ func BenchmarkFollower(b *testing.B) {
 		}
 	}
 }
+
+func TestALowerDeleteDelayFreesNoFileThatAFollowerWasPromised(t *testing.T) {
+	t.Parallel()
+	ctx, random := timeout(t, time.Minute), rand.New(rand.NewPCG(1, 2))
+	node := servertest.Start(t, 1, 2, 1, &tampv1.Settings{DeleteDelayMs: 3_600_000})[0]
+	c := clientOf(t, node)
+	// The other table is in the other shard, where nobody follows.
+	followed, other := ok(c.CreateTable(ctx, events)), (*tampv1.Table)(nil)
+	for i := 0; other == nil || other.GetId()%2 == followed.GetId()%2; i++ {
+		other = ok(c.CreateTable(ctx, &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "text"}))
+	}
+	addRuns(t, c, random, 1)
+	ok(c.Follow(&tampv1.ListFilesRequest{Table: "events"}).Next(ctx))
+	ok(c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: "events", Drop: &tampv1.Cells{All: true}}))
+	ok(c.Configure(ctx, &tampv1.Settings{DeleteDelayMs: 1}))
+	garbage := func(table *tampv1.Table) uint64 {
+		return ok(c.GetTable(ctx, table.GetSpec().GetName())).GetGarbageFiles()
+	}
+	// Each round lasts as long as a collector needs to delete what is due.
+	for range 2 {
+		ingest := ok(c.BeginIngest(ctx, other.GetSpec().GetName()))
+		ok(ingest.Commit(ctx, oneFile(ingest)))
+		ok(c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: other.GetSpec().GetName(), Drop: &tampv1.Cells{All: true}}))
+		for garbage(other) > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	if garbage(followed) != 1 {
+		t.Error("the file was deleted an hour before the follower's SafeUntil")
+	}
+}

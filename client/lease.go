@@ -33,9 +33,12 @@ type Lease struct {
 	end context.CancelCauseFunc
 
 	// These belong to the renewer.
-	older    *Lease
-	due      time.Duration
-	renewing atomic.Bool // A renewal is waiting for its answer.
+	older     *Lease
+	due       time.Duration
+	renewing  atomic.Bool   // A renewal is waiting for its answer.
+	waited    time.Duration // For that answer, or since the lifeline was last used.
+	unrenewed atomic.Int64  // The time for which renewals have waited since the last that succeeded.
+	rescuing  atomic.Bool   // One that took the lifeline is waiting.
 	// For a pin: the time until which its files are sure to stay.
 	safeUntil atomic.Int64
 }
@@ -80,7 +83,7 @@ func (c *Client) acquire(ctx context.Context, request *tampv1.Call, l *Lease) er
 		l.safeUntil.Store(int64(asked + max(l.duration(), time.Duration(l.GetDeleteDelayMs())*time.Millisecond)))
 		// A grant that was long in coming may be old, or new. Only a renewal tells.
 		if now := c.now(); now-asked > l.interval() {
-			if answer, err = c.insist(ctx, renewCall(&tampv1.RenewRequest{Token: l.GetToken()})); err != nil {
+			if answer, err = c.insist(ctx, l.renewal()); err != nil {
 				return err
 			}
 			l.renewed(answer, now)

@@ -12,10 +12,11 @@ import (
 // The renewer renews all of a client's leases, each every third of its duration. Most leases end long before their
 // first renewal, so taking and ending one share no lock: new leases go on a stack, which each tick sorts out.
 type renewer struct {
-	client *Client
-	newest atomic.Pointer[Lease]
-	closed atomic.Bool
-	leases []*Lease // Only the goroutine that calls renew and close uses these.
+	client   *Client
+	newest   atomic.Pointer[Lease]
+	closed   atomic.Bool
+	lifeline lifeline
+	leases   []*Lease // Only the goroutine that calls renew and close uses these.
 }
 
 func (r *renewer) add(l *Lease) {
@@ -36,10 +37,12 @@ func (r *renewer) renew(now time.Duration) {
 	if due := r.due(now); len(due) > 0 {
 		r.client.session.ask(due...)
 	}
+	r.lifeline.tick(r.client, r.leases, now)
 }
 
 func (r *renewer) close() {
 	r.closed.Store(true)
+	r.lifeline.close(r.client)
 	r.collect()
 	for _, l := range r.leases {
 		l.drop(ErrClosed)
@@ -69,22 +72,30 @@ func (r *renewer) due(now time.Duration) (calls []*call) {
 		if now < l.due || l.renewing.Swap(true) {
 			continue
 		}
-		l.due = now + l.interval()
-		request := renewCall(&tampv1.RenewRequest{Token: l.GetToken(), Progress: l.progress.Load()})
-		calls = append(calls, newPatientCall(request, func(answer *tampv1.Answer) { l.renewed(answer, now) }))
+		l.due, l.waited = now+l.interval(), 0
+		calls = append(calls, newPatientCall(l.renewal(), func(answer *tampv1.Answer) { l.renewed(answer, now) }))
 	}
 	return calls
 }
 
+func (l *Lease) renewal() *tampv1.Call {
+	return renewCall(&tampv1.RenewRequest{Token: l.GetToken(), Progress: l.progress.Load()})
+}
+
+// renewed takes the answer to the session's renewal.
 func (l *Lease) renewed(answer *tampv1.Answer, asked time.Duration) {
+	l.heed(answer, asked)
+	l.renewing.Store(l.ended.Load())
+}
+
+func (l *Lease) heed(answer *tampv1.Answer, asked time.Duration) {
 	switch verdict := answer.GetVerdict(); verdict.GetKind() {
+	case tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED: // A refusal says nothing about the lease.
 	case tampv1.VerdictKind_VERDICT_KIND_RENEWED:
+		l.unrenewed.Store(0)
 		if until := l.safeUntil.Load(); until != 0 {
-			l.safeUntil.Store(max(until, int64(asked+l.duration())))
+			l.safeUntil.CompareAndSwap(until, max(until, int64(asked+l.duration())))
 		}
-		l.renewing.Store(false)
-	case tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED:
-		l.renewing.Store(false) // A refusal says nothing about the lease.
 	case tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED:
 		l.drop(nil)
 	default:

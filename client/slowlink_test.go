@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -38,4 +40,58 @@ func TestALargePlainRequestGetsThroughASlowLink(t *testing.T) {
 			return c.GetTable(timeout(t, time.Minute), strings.Repeat("t", 500<<10))
 		})
 	})
+}
+
+func TestALeaseIsRenewedWhileALargeCommitFillsASlowLink(t *testing.T) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		ingest, renewedAt := beginIngest(t, cluster, c), time.Now()
+		cluster.BytesPerSecond.Store(100 << 10)
+		commit := start(func() (uint64, error) { return ingest.Commit(t.Context(), bigRun(1200<<10)) })
+		for done := false; !done; {
+			frame, _ := cluster.Within(9*time.Second - time.Since(renewedAt))
+			if len(frame.Calls) == 0 {
+				t.Fatal("the lease ran out")
+			}
+			var answers []*tampv1.Answer
+			for _, call := range frame.Calls {
+				done = done || call.GetCommit() != nil
+				answers = append(answers, scripted.Verdict(map[bool]tampv1.VerdictKind{true: committed, false: renewed}[call.GetCommit() != nil]))
+			}
+			renewedAt = time.Now()
+			frame.Answer(answers...)
+		}
+		must(t, commit)
+	})
+}
+
+// keepsLease returns an error unless a lease of this length is renewed in time after its client's node has stopped.
+func keepsLease(t *testing.T, length time.Duration) (err error) {
+	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		begun, grant := startBegin(t.Context(), c), scripted.Grant(1)
+		grant.Lease.DurationMs = uint64(length.Milliseconds())
+		cluster.Expect("begin_ingest").Answer(grant)
+		must(t, begun)
+		cluster.Expect("renew").Answer(scripted.Verdict(renewed))
+		since := time.Now()
+		cluster.Nodes[0].Silent.Store(true)
+		for cluster.Expect("renew").Node == cluster.Nodes[0] {
+			continue
+		}
+		if time.Since(since) >= length {
+			err = fmt.Errorf("a lease of %v was next renewed after %v", length, time.Since(since))
+		}
+	})
+	return err
+}
+
+func TestAShortLeaseOutlivesItsClientsNode(t *testing.T) {
+	for _, length := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		if err := keepsLease(t, length); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheShortestLeaseOutlivesItsClientsNode(t *testing.T) {
+	known.Bug(t, keepsLease(t, 100*time.Millisecond))
 }

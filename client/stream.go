@@ -153,6 +153,9 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		age, silent, calm = age+tick, silent+tick, calm+tick
 		if st.heard.Swap(false) {
 			silent = 0
+			if st.session.shortcut == nil {
+				c.renewer.lifeline.heard.Store(st.node)
+			}
 		}
 		if next != st.node {
 			r.suspicion.tick(ctx, silent, st.session.isOwed(), next)

@@ -114,6 +114,7 @@ type Command struct {
 	//	*Command_Backup
 	//	*Command_Divergence
 	//	*Command_Stamp
+	//	*Command_PromiseDelay
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
 	//	*Command_CopyCredential
@@ -353,6 +354,15 @@ func (x *Command) GetStamp() *StampStep {
 	return nil
 }
 
+func (x *Command) GetPromiseDelay() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_PromiseDelay); ok {
+			return x.PromiseDelay
+		}
+	}
+	return false
+}
+
 func (x *Command) GetCreateCredential() *v1.CreateCredentialRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CreateCredential); ok {
@@ -564,6 +574,11 @@ type Command_Stamp struct {
 	Stamp *StampStep `protobuf:"bytes,100,opt,name=stamp,proto3,oneof"`
 }
 
+type Command_PromiseDelay struct {
+	// From a node that is about to tell a follower the delete delay. It is always true.
+	PromiseDelay bool `protobuf:"varint,170,opt,name=promise_delay,json=promiseDelay,proto3,oneof"`
+}
+
 type Command_CreateCredential struct {
 	// From operators.
 	CreateCredential *v1.CreateCredentialRequest `protobuf:"bytes,40,opt,name=create_credential,json=createCredential,proto3,oneof"`
@@ -660,6 +675,8 @@ func (*Command_Backup) isCommand_Op() {}
 func (*Command_Divergence) isCommand_Op() {}
 
 func (*Command_Stamp) isCommand_Op() {}
+
+func (*Command_PromiseDelay) isCommand_Op() {}
 
 func (*Command_CreateCredential) isCommand_Op() {}
 
@@ -1697,7 +1714,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xfb\x0e\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xa3\x0f\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1724,7 +1741,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
 	"divergence\x12,\n" +
-	"\x05stamp\x18d \x01(\v2\x14.tamp.wire.StampStepH\x00R\x05stamp\x12O\n" +
+	"\x05stamp\x18d \x01(\v2\x14.tamp.wire.StampStepH\x00R\x05stamp\x12&\n" +
+	"\rpromise_delay\x18\xaa\x01 \x01(\bH\x00R\fpromiseDelay\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
 	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12>\n" +
 	"\x0fcopy_credential\x18* \x01(\v2\x13.tamp.v1.CredentialH\x00R\x0ecopyCredential\x12@\n" +
@@ -1948,6 +1966,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
 		(*Command_Stamp)(nil),
+		(*Command_PromiseDelay)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),
 		(*Command_CopyCredential)(nil),

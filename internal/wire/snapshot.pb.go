@@ -110,6 +110,7 @@ type CatalogHeader struct {
 	Divergence *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// Only in shard 0, once members have changed.
 	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	Promise       *DelayPromise `protobuf:"bytes,170,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +341,76 @@ func (x *CatalogHeader) GetPlacement() *v1.Placement {
 	return nil
 }
 
+func (x *CatalogHeader) GetPromise() *DelayPromise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+// What followers may have been told of the delete delay.
+type DelayPromise struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They may have been told the one that is now set.
+	Made bool `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
+	// An earlier one, which counts until this shard time.
+	OldDelayMs    uint64 `protobuf:"varint,2,opt,name=old_delay_ms,json=oldDelayMs,proto3" json:"old_delay_ms,omitempty"`
+	OldUntilMs    int64  `protobuf:"varint,3,opt,name=old_until_ms,json=oldUntilMs,proto3" json:"old_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelayPromise) Reset() {
+	*x = DelayPromise{}
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelayPromise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelayPromise) ProtoMessage() {}
+
+func (x *DelayPromise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelayPromise.ProtoReflect.Descriptor instead.
+func (*DelayPromise) Descriptor() ([]byte, []int) {
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DelayPromise) GetMade() bool {
+	if x != nil {
+		return x.Made
+	}
+	return false
+}
+
+func (x *DelayPromise) GetOldDelayMs() uint64 {
+	if x != nil {
+		return x.OldDelayMs
+	}
+	return 0
+}
+
+func (x *DelayPromise) GetOldUntilMs() int64 {
+	if x != nil {
+		return x.OldUntilMs
+	}
+	return 0
+}
+
 // What a shard knows of its replicas' boots.
 type Starts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +427,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +439,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +452,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Starts) GetLives() []uint64 {
@@ -422,7 +493,7 @@ type TokenRange struct {
 
 func (x *TokenRange) Reset() {
 	*x = TokenRange{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +505,7 @@ func (x *TokenRange) String() string {
 func (*TokenRange) ProtoMessage() {}
 
 func (x *TokenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +518,7 @@ func (x *TokenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
 func (*TokenRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TokenRange) GetFirst() uint64 {
@@ -477,7 +548,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +560,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +573,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Totals) GetCommittedJobs() uint64 {
@@ -584,7 +655,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +667,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +680,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableHeader) GetIngestedBytes() uint64 {
@@ -818,7 +889,7 @@ type EmptiedCell struct {
 
 func (x *EmptiedCell) Reset() {
 	*x = EmptiedCell{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +901,7 @@ func (x *EmptiedCell) String() string {
 func (*EmptiedCell) ProtoMessage() {}
 
 func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +914,7 @@ func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptiedCell.ProtoReflect.Descriptor instead.
 func (*EmptiedCell) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EmptiedCell) GetPartition() string {
@@ -899,7 +970,7 @@ type ForcedMerge struct {
 
 func (x *ForcedMerge) Reset() {
 	*x = ForcedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +982,7 @@ func (x *ForcedMerge) String() string {
 func (*ForcedMerge) ProtoMessage() {}
 
 func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +995,7 @@ func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
 func (*ForcedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForcedMerge) GetCells() *v1.Cells {
@@ -955,7 +1026,7 @@ type SavedMark struct {
 
 func (x *SavedMark) Reset() {
 	*x = SavedMark{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1038,7 @@ func (x *SavedMark) String() string {
 func (*SavedMark) ProtoMessage() {}
 
 func (x *SavedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1051,7 @@ func (x *SavedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMark.ProtoReflect.Descriptor instead.
 func (*SavedMark) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedMark) GetCells() *v1.Cells {
@@ -1024,7 +1095,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1107,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1120,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Producer) GetName() string {
@@ -1090,7 +1161,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1173,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1186,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1153,7 +1224,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1236,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1249,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -1287,7 +1358,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1370,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1383,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -1426,7 +1497,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1509,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1522,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1543,7 +1614,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1626,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1639,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1613,7 +1684,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1696,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1709,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1739,7 +1810,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1822,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1835,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1814,7 +1885,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1897,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1910,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1867,7 +1938,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x82\b\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\b\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1900,7 +1971,14 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
 	"divergence\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\x99\x01\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x122\n" +
+	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromise\"f\n" +
+	"\fDelayPromise\x12\x12\n" +
+	"\x04made\x18\x01 \x01(\bR\x04made\x12 \n" +
+	"\fold_delay_ms\x18\x02 \x01(\x04R\n" +
+	"oldDelayMs\x12 \n" +
+	"\fold_until_ms\x18\x03 \x01(\x03R\n" +
+	"oldUntilMs\"\x99\x01\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
@@ -2062,69 +2140,71 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
-	(*Starts)(nil),            // 2: tamp.wire.Starts
-	(*TokenRange)(nil),        // 3: tamp.wire.TokenRange
-	(*Totals)(nil),            // 4: tamp.wire.Totals
-	(*TableHeader)(nil),       // 5: tamp.wire.TableHeader
-	(*EmptiedCell)(nil),       // 6: tamp.wire.EmptiedCell
-	(*ForcedMerge)(nil),       // 7: tamp.wire.ForcedMerge
-	(*SavedMark)(nil),         // 8: tamp.wire.SavedMark
-	(*Producer)(nil),          // 9: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 10: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 11: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 12: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 13: tamp.wire.Trouble
-	(*Blame)(nil),             // 14: tamp.wire.Blame
-	(*SavedLease)(nil),        // 15: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 16: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 17: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 18: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 19: tamp.v1.CredentialList
-	(*Backups)(nil),           // 20: tamp.wire.Backups
-	(*Stamps)(nil),            // 21: tamp.wire.Stamps
-	(*Divergence)(nil),        // 22: tamp.wire.Divergence
-	(*v1.Placement)(nil),      // 23: tamp.v1.Placement
-	(*v1.TableSpec)(nil),      // 24: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 25: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 26: tamp.v1.Cells
-	(*Part)(nil),              // 27: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 28: tamp.v1.ReleaseCause
+	(*DelayPromise)(nil),      // 2: tamp.wire.DelayPromise
+	(*Starts)(nil),            // 3: tamp.wire.Starts
+	(*TokenRange)(nil),        // 4: tamp.wire.TokenRange
+	(*Totals)(nil),            // 5: tamp.wire.Totals
+	(*TableHeader)(nil),       // 6: tamp.wire.TableHeader
+	(*EmptiedCell)(nil),       // 7: tamp.wire.EmptiedCell
+	(*ForcedMerge)(nil),       // 8: tamp.wire.ForcedMerge
+	(*SavedMark)(nil),         // 9: tamp.wire.SavedMark
+	(*Producer)(nil),          // 10: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 11: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 12: tamp.wire.SavedJob
+	(*SavedMerge)(nil),        // 13: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 14: tamp.wire.Trouble
+	(*Blame)(nil),             // 15: tamp.wire.Blame
+	(*SavedLease)(nil),        // 16: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 17: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 18: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 19: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 20: tamp.v1.CredentialList
+	(*Backups)(nil),           // 21: tamp.wire.Backups
+	(*Stamps)(nil),            // 22: tamp.wire.Stamps
+	(*Divergence)(nil),        // 23: tamp.wire.Divergence
+	(*v1.Placement)(nil),      // 24: tamp.v1.Placement
+	(*v1.TableSpec)(nil),      // 25: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 26: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 27: tamp.v1.Cells
+	(*Part)(nil),              // 28: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 29: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	18, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	19, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
-	2,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
-	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	20, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	21, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	12, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	16, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	22, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	23, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
-	3,  // 10: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	24, // 11: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	9,  // 12: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	10, // 13: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	25, // 14: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	7,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	8,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	6,  // 17: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	26, // 18: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	26, // 19: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	13, // 20: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	27, // 21: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	28, // 22: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	14, // 23: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 24: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	20, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	3,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
+	5,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
+	21, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	22, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	13, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	17, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	23, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	24, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
+	2,  // 10: tamp.wire.CatalogHeader.promise:type_name -> tamp.wire.DelayPromise
+	4,  // 11: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	25, // 12: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	10, // 13: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	11, // 14: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	26, // 15: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	8,  // 16: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	9,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	7,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	27, // 19: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	27, // 20: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	14, // 21: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	28, // 22: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	29, // 23: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	15, // 24: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 25: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -2141,7 +2221,7 @@ func file_internal_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

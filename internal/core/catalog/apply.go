@@ -135,6 +135,8 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.narrow(op.Narrow)
 	case *wire.Command_Collected:
 		return c.collected(op.Collected)
+	case *wire.Command_PromiseDelay:
+		return c.promiseDelay()
 	case *wire.Command_Divergence:
 		return c.noteDivergence(op.Divergence)
 	case *wire.Command_Stamp:

@@ -49,6 +49,7 @@ type Catalog struct {
 	ageMs int64
 	// When files last became garbage.
 	lastRemovalMs int64
+	promise       *wire.DelayPromise // It is replaced, never changed.
 	// The last number issued of each kind.
 	lastTable, lastCounter uint64
 	lastJob                JobID

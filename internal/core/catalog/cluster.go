@@ -43,6 +43,9 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
 			c.storeMoved()
 		}
+		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
+			c.keepPromise()
+		}
 		c.epoch++
 	}
 	if !c.AtLevel2() && next.Level >= wire.Level2 {

@@ -73,11 +73,11 @@ func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
 	}
 }
 
-// dueBeforeMs returns the latest time of removal whose garbage is due. The delay is the one now set, so a change
+// dueBeforeMs returns the latest time of removal whose garbage is due. A change of the delay
 // also applies to garbage that is already waiting. A reader may list removed files until the entry that removes
 // them is applied, which can be MaxClockLeadMs after that entry's time.
 func (c *Catalog) dueBeforeMs() int64 {
-	return c.timeMs - MaxClockLeadMs - int64(c.Settings().GetDeleteDelayMs())
+	return c.timeMs - MaxClockLeadMs - int64(c.deleteDelayMs())
 }
 
 // addGarbage records the removal of some files, whose names garbage.AppendFile has packed.

@@ -40,6 +40,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.upgradeHeader(h)
 	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
 	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
+	c.promise = h.GetPromise()
 	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
 	c.placement = h.GetPlacement()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())

@@ -154,6 +154,9 @@ func (t *table) findCell(key catalog.Cell) *cell {
 
 // Ingested implements catalog.Observer.
 func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64, facts catalog.Facts) {
+	if d.leading {
+		d.crowding.noteIngest(of)
+	}
 	tombstones := facts.Tombstones.NeedPurge(facts.First == 0)
 	if !planned(of) || (facts.First == 0 && !tombstones) {
 		return

@@ -66,6 +66,7 @@ type plans struct {
 	searches   []*table
 	retries    retries
 	failures   failures
+	crowding   crowding
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID

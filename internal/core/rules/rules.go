@@ -48,7 +48,7 @@ func Check(cmd *wire.Command) error {
 		return checkStampStep(op.Stamp)
 	case *wire.Command_Backup:
 		return checkBackupStep(op.Backup)
-	case *wire.Command_Collected, *wire.Command_Divergence, *wire.Command_Place:
+	case *wire.Command_Collected, *wire.Command_Divergence, *wire.Command_Place, *wire.Command_PromiseDelay:
 		return nil
 	case *wire.Command_CreateCredential:
 		return checkCredential(op.CreateCredential)

@@ -24,6 +24,8 @@ const blockedRetryMs = 2000
 
 // A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
 type leader struct {
+	crowdings uint64 // See epoch.
+
 	*Shard
 	term          uint64
 	clock         leaseClock
@@ -342,7 +344,11 @@ func (l *leader) applyNext() {
 		l.batches.Add(n)
 	}
 	l.appliedCommands += uint64(len(p.requests))
-	for i, outcome := range l.catalog.Apply(p.entry) {
+	outcomes := l.catalog.Apply(p.entry)
+	if l.dispatcher.NoteCrowding() {
+		l.crowdings++
+	}
+	for i, outcome := range outcomes {
 		l.adviseWriter(p.requests[i].command, outcome)
 		l.answer(p.requests[i], outcome)
 	}

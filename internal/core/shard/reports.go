@@ -103,7 +103,7 @@ func (l *leader) report() (more bool) {
 		l.offers, more = l.dispatcher.Offers()
 	}
 	forOthers := l.dispatcher.ForOtherDoors(l.offers)
-	epoch := uint64(l.catalog.Incarnation())<<32 + l.catalog.Epoch() + 1
+	epoch := l.epoch()
 	var bestReach uint32
 	for _, link := range l.doors {
 		if l.now-link.heardAt < timing.DoorSilence {

@@ -38,6 +38,7 @@ var leftOut = []protoreflect.FullName{
 	"tamp.level0.SavedVerdicts.number",
 	// Level 2 added these, and has no fixture yet.
 	"tamp.wire.Trouble.waits_since_ms",
+	"tamp.wire.Command.promise_delay", "tamp.wire.CatalogHeader.promise",
 	"tamp.wire.TableHeader.emptied", "tamp.wire.TableHeader.forgotten_written",
 	"tamp.wire.Command.extends",
 }

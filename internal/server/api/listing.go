@@ -10,8 +10,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -68,11 +70,20 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	}
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {
-		changed := make(changeSignal)
+		changed, mayPromise := make(changeSignal), false
 		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+			if mayPromise = c.MayPromiseDelay(); !mayPromise {
+				return
+			}
 			update, settings = c.FollowFor(t, since, req), c.Settings()
 			changed, _ = t.Signal(changed).(changeSignal)
 		})
+		if err == nil && !mayPromise {
+			promise := &wire.Command{Level: wire.Level2, Op: &wire.Command_PromiseDelay{PromiseDelay: true}}
+			if _, err = s.perform(ctx, door.Call{Shard: shard, Command: promise}); err == nil {
+				continue
+			}
+		}
 		left := time.Until(end)
 		if err != nil || update.Cursor != since || left <= 0 {
 			return update, settings, err

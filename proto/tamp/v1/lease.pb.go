@@ -333,6 +333,8 @@ type Lease struct {
 	DeleteDelayMs uint64 `protobuf:"varint,7,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
 	// For an ingest: the table's revision.
 	Revision uint64 `protobuf:"varint,60,opt,name=revision,proto3" json:"revision,omitempty"`
+	// For an ingest: the table has lately been over its backlog limit, so begin its next ingest with BeginIngest too.
+	AskAgain bool `protobuf:"varint,62,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// For a block: how many tokens follow its own.
 	BlockTokens uint32 `protobuf:"varint,61,opt,name=block_tokens,json=blockTokens,proto3" json:"block_tokens,omitempty"`
 	// Where the lease's files are read and written. If the store moves, open attempts, ingests and blocks are late.
@@ -427,6 +429,13 @@ func (x *Lease) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Lease) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
 }
 
 func (x *Lease) GetBlockTokens() uint32 {
@@ -1438,7 +1447,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xf9\x02\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\x96\x03\n" +
 	"\x05Lease\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1448,7 +1457,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x03job\x18\x05 \x01(\v2\f.tamp.v1.JobR\x03job\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12&\n" +
 	"\x0fdelete_delay_ms\x18\a \x01(\x04R\rdeleteDelayMs\x12\x1a\n" +
-	"\brevision\x18< \x01(\x04R\brevision\x12!\n" +
+	"\brevision\x18< \x01(\x04R\brevision\x12\x1b\n" +
+	"\task_again\x18> \x01(\bR\baskAgain\x12!\n" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +
 	"\vstore_moved\x18[ \x01(\bR\n" +

@@ -132,6 +132,18 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.AskAgain {
+		i--
+		if m.AskAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.BlockTokens != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockTokens))
 		i--
@@ -1118,6 +1130,9 @@ func (m *Lease) SizeVT() (n int) {
 	if m.BlockTokens != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockTokens))
 	}
+	if m.AskAgain {
+		n += 3
+	}
 	if m.Store != nil {
 		l = m.Store.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1866,6 +1881,26 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskAgain = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
