@@ -181,3 +181,22 @@ func TestAClientFollowsARestoredClusterOnceItsOwnIsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientFollowsARestoreThatIsDoneAgain(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		n := cluster.Nodes[0]
+		n.Table = func(ctx context.Context) (*tampv1.Table, error) {
+			if metadata.ValueFromIncomingContext(ctx, tampv1.ClusterHeader)[0] != tampv1.FormatClusterID(n.State.Load().GetGenesis().GetClusterId()) {
+				return nil, refusal(tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER)
+			}
+			return &tampv1.Table{}, nil
+		}
+		// The client starts in the first. The last comes from a stranger's backup.
+		for _, restore := range []struct{ id, source uint64 }{{2, 1}, {3, 1}, {4, 2}, {5, 9}} {
+			n.State.Store(&tampv1.NodeStatus{Genesis: &tampv1.Genesis{ClusterId: restore.id, RestoredFrom: tampv1.FormatClusterID(restore.source) + "-20260102T150405.000Z"}})
+			if _, err := c.GetTable(timeout(t, time.Minute), "t"); (err == nil) != (restore.source != 9) {
+				t.Fatalf("cluster %d, from a backup of %d: %v", restore.id, restore.source, err)
+			}
+		}
+	})
+}

@@ -22,6 +22,10 @@ type membership struct {
 	id atomic.Uint64 // 0 until it is known.
 	// A node has refused a call as another cluster's, and that cluster may have been restored from this one.
 	doubted atomic.Bool
+	// ancestors are the clusters that it has belonged to, and those that they were restored from. A cluster that is restored
+	// from any of them may take this one's place, as when a restore is done again. Only the holder of surveying uses them.
+	ancestors []uint64
+	restored  atomic.Bool // Its cluster has an ancestor.
 	// surveying holds a token while one goroutine asks the nodes, and the others wait for its result.
 	surveying chan struct{}
 }
@@ -45,12 +49,26 @@ func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 		return id, nil
 	}
 	defer m.doubted.Store(false)
-	id, err := c.survey(ctx, id)
+	found := clusters{}
+	id, err := c.survey(ctx, id, found)
+	m.join(id, found)
 	m.id.Store(id)
 	if id != 0 {
 		c.startWatching()
 	}
 	return id, err
+}
+
+func (m *membership) join(id uint64, found clusters) {
+	for _, state := range found {
+		if genesis := state.GetGenesis(); genesis.GetClusterId() == id && !slices.Contains(m.ancestors, id) {
+			m.ancestors = append(m.ancestors, id)
+			if source := genesis.Source(); source != 0 {
+				m.ancestors = append(m.ancestors, source)
+				m.restored.Store(true)
+			}
+		}
+	}
 }
 
 // naming returns a context whose calls name the client and its cluster. Every cluster refuses the id 0.
@@ -68,15 +86,15 @@ func (c *Client) isOtherCluster(err error) bool {
 	if refusalOf(err).GetCode() != tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER {
 		return false
 	}
-	if refusalOf(err).GetSuccessor() {
+	if refusalOf(err).GetSuccessor() || c.membership.restored.Load() {
 		c.membership.doubted.Store(true)
 	}
 	return true
 }
 
-// survey asks the nodes which cluster they are in, and returns the one that the client should belong to.
+// survey asks the nodes which cluster they are in, notes their answers in found, and returns the one that the client should belong to.
 // Usually the first answer settles it, so the other nodes are asked only if that is slow or does not.
-func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
+func (c *Client) survey(ctx context.Context, current uint64, found clusters) (uint64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -97,7 +115,6 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 	ask(nodes[:1])
 	unasked := nodes[1:]
 
-	found := clusters{}
 	var denial *tampv1.Refusal
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -129,7 +146,7 @@ func (c *Client) survey(ctx context.Context, current uint64) (uint64, error) {
 			return state.GetGenesis().GetClusterId(), nil
 		}
 	}
-	chosen, err := found.choose(current)
+	chosen, err := found.choose(current, c.membership.ancestors)
 	if current == 0 && !found.hasEnough(nodes) && !c.config.isLocalDefault() {
 		return 0, err
 	}
@@ -195,11 +212,11 @@ func addressesOf(state *tampv1.NodeStatus) []string {
 }
 
 // choose decides once every node has answered or had its time, and none is in the current cluster.
-func (found clusters) choose(current uint64) (uint64, error) {
+func (found clusters) choose(current uint64, ancestors []uint64) (uint64, error) {
 	ids := map[uint64]bool{}
 	var places []string
 	for address, state := range found {
-		if genesis := state.GetGenesis(); current == 0 || genesis.Succeeds(current) {
+		if genesis := state.GetGenesis(); current == 0 || genesis.Succeeds(current) || slices.Contains(ancestors, genesis.Source()) {
 			ids[genesis.GetClusterId()] = true
 			places = append(places, fmt.Sprintf("%s is in %s", address, tampv1.FormatClusterID(genesis.GetClusterId())))
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -225,7 +226,7 @@ func isRestorer(s *tampv1.Sequence) bool {
 }
 
 func producersOf(image *catalog.Image) []*tampv1.Sequence {
-	return slices.DeleteFunc(slices.Collect(image.Sequences), isRestorer)
+	return slices.DeleteFunc(slices.Collect(image.Producers), isRestorer)
 }
 
 // create makes the table, pauses its merging and gives it the backup's producers. Each step is safe to repeat.
@@ -244,7 +245,12 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
 		return err
 	}
-	for sequences := range slices.Chunk(producersOf(image), importBatchSequences) {
+	for sequences := range slices.Chunk(producersOf(image), importBatchSequences/2) {
+		if r.conn.node.GetStoredLevel() < wire.Level2 { // A member may not know these fields.
+			for _, s := range sequences {
+				s.First, s.Recent = nil, nil
+			}
+		}
 		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Sequences: sequences}); err != nil {
 			return err
 		}

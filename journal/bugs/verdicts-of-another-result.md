@@ -12,6 +12,9 @@ Python declares no digests, so there any batch with the same number of rows pass
 A repeat is a duplicate only if it is shown to be alike, by its cells, the cells that it replaces, and its digests or checksums. If it is shown
 to differ it is invalid. Otherwise it gets a new verdict, "sequence used": `SequenceUsedError` in Python, status 3 from `tamp put`.
 
+**Mended afterwards.** The first version left a restored table with sequences alone, so a true replay after `tamp table restore` got the new verdict. The summaries now go along.
+A writer that left out an expired run, and replayed the whole batch, was told to take a new sequence, which would have doubled the rest. That is "sequence used" too.
+
 **Rejected.** Calling the third kind invalid: that verdict tells a writer to take a new sequence, which would double a true replay.
 Calling other checksums a difference: another version of pyarrow writes the same rows in other bytes. Putting the producer in the fingerprint
 that a door makes: a retry through a door of the other release would be invalid though it had committed. Remembering every commit: no bound.

@@ -109,7 +109,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.revision++
 		c.tableChanged(t)
 	}
-	raised := t.raiseSequences(req.GetSequences())
+	raised := c.raiseSequences(t, req.GetSequences())
 	t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised)
 	if t.importing {
 		c.epoch++

@@ -67,7 +67,7 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 		return nil
 	}
 	difference, alike := p.compare(sequence, c.summaryOf(req))
-	if difference != "" {
+	if difference != "" && (!c.AtLevel2() || !l.table.anyExpired(req.Runs)) {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
@@ -80,6 +80,17 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	}
 	c.closeLease(l, v)
 	return v.outcome()
+}
+
+// anyExpired reports whether some runs have one that retention would refuse. A writer leaves such a run out when it is told
+// so, and has it again in a replay, which then differs from what it committed and yet has no new rows.
+func (t *Table) anyExpired(packed string) bool {
+	for run := range runstore.Each(packed) {
+		if t.expired(run.Window) != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // advanceProducer records a result that is about to commit.
@@ -120,6 +131,13 @@ func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
 	im.producers.Scan(func(name string, p producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.sequence}) })
 }
 
+// Producers is Sequences with what a replay is compared with, for an import.
+func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
+	im.producers.Scan(func(name string, p producer) bool {
+		return yield(&tampv1.Sequence{Producer: name, Last: p.sequence, First: []byte(p.first), Recent: []byte(p.recent)})
+	})
+}
+
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
 func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
@@ -142,10 +160,14 @@ func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.O
 }
 
 // raiseSequences reports whether it changed any.
-func (t *Table) raiseSequences(sequences []*tampv1.Sequence) (raised bool) {
+func (c *Catalog) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raised bool) {
 	for _, s := range sequences {
 		if s.GetLast() > t.Sequence(s.GetProducer()) {
-			t.setProducer(s.GetProducer(), producer{sequence: s.GetLast()})
+			p := producer{sequence: s.GetLast()}
+			if c.AtLevel2() {
+				p.first, p.recent = string(s.GetFirst()), string(s.GetRecent())
+			}
+			t.setProducer(s.GetProducer(), p)
 			raised = true
 		}
 	}

@@ -146,6 +146,22 @@ func TestAnImportRaisesASequenceThatOnlyImportsHaveSet(t *testing.T) {
 	}
 }
 
+func TestAReplayWithARunThatHadExpiredIsNotToldToTakeANewSequence(t *testing.T) {
+	c := newBackedUp()
+	retain := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Retention: &tampv1.Retention{Seconds: 100, Cutoff: -10}}
+	if refusal := c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: retain}}).GetRefusal(); refusal != nil {
+		t.Fatal(refusal)
+	}
+	whole := func() *tampv1.CommitRequest {
+		req := c.step(1, "ab", withDigests(1, 2))
+		req.Runs[1].Window = -1000
+		return req
+	}
+	c.wantVerdict(t, "the whole batch", whole(), invalidKind)
+	c.wantVerdict(t, "without its expired run", c.step(1, "a", withDigests(1)), committedKind)
+	c.wantVerdict(t, "a replay of the whole batch", whole(), usedKind)
+}
+
 func TestAReplayIsComparedWithTheFirstAndTheRecentCommits(t *testing.T) {
 	const last = rememberedCommits + 5
 	c := newBackedUp()

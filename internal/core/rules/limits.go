@@ -27,19 +27,20 @@ const (
 	// MaxBackupsKept is the most backups that the settings may keep.
 	MaxBackupsKept = 1000
 
-	shardBits        = 6
-	maxLabelBytes    = 256
-	maxReasonBytes   = 4096
-	maxOptionsBytes  = 64 << 10
-	maxRootBytes     = 128
-	maxFileNameBytes = 64
-	maxPathBytes     = 1024
-	maxKeyBytes      = 4096
-	maxBlobBytes     = 4096
-	maxFormats       = 32 // In a poll.
-	maxFanIn         = 100
-	maxWeight        = 1000
-	maxDeclinedPolls = 100_000
+	shardBits          = 6
+	maxLabelBytes      = 256
+	maxReasonBytes     = 4096
+	maxOptionsBytes    = 64 << 10
+	maxRememberedBytes = 1024
+	maxRootBytes       = 128
+	maxFileNameBytes   = 64
+	maxPathBytes       = 1024
+	maxKeyBytes        = 4096
+	maxBlobBytes       = 4096
+	maxFormats         = 32 // In a poll.
+	maxFanIn           = 100
+	maxWeight          = 1000
+	maxDeclinedPolls   = 100_000
 	// Small enough that no sum over a job overflows.
 	maxFileCount     = 1 << 44
 	maxDrops         = 1 << 62

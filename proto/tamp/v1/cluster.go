@@ -2,6 +2,7 @@ package tampv1
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -21,7 +22,14 @@ func FormatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // Succeeds reports whether this cluster was restored from a backup of the one with this id.
 func (x *Genesis) Succeeds(id uint64) bool {
-	return strings.HasPrefix(x.GetRestoredFrom(), FormatClusterID(id)+"-")
+	return id != 0 && x.Source() == id
+}
+
+// Source returns the id of the cluster from whose backup this one was restored, or 0.
+func (x *Genesis) Source() uint64 {
+	text, _, _ := strings.Cut(x.GetRestoredFrom(), "-")
+	id, _ := strconv.ParseUint(text, 16, 64)
+	return id
 }
 
 // SameObjects reports whether two stores name the same bucket on the same server.

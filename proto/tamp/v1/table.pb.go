@@ -687,9 +687,12 @@ func (x *Retention) GetPaused() bool {
 
 // How far a producer has come in a table.
 type Sequence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Producer      string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Producer string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Last     uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Opaque, and never listed. In an import from a backup: what is remembered of the first and the latest commits.
+	First         []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Recent        []byte `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +739,20 @@ func (x *Sequence) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *Sequence) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Sequence) GetRecent() []byte {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
 }
 
 // Some of a table's cells. Each field that is set narrows them. The range includes both ends.
@@ -1310,10 +1327,12 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +
 	"\x0ewindow_seconds\x18\x03 \x01(\x04R\rwindowSeconds\x12\x16\n" +
-	"\x06paused\x18\x04 \x01(\bR\x06paused\":\n" +
+	"\x06paused\x18\x04 \x01(\bR\x06paused\"h\n" +
 	"\bSequence\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb0\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12\x16\n" +
+	"\x06recent\x18\x04 \x01(\fR\x06recent\"\xb0\x01\n" +
 	"\x05Cells\x12!\n" +
 	"\tpartition\x18\x01 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
 	"\n" +
