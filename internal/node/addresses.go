@@ -93,12 +93,12 @@ func (m *member) identityOf(id uint64, p *tampv1.Placement) *wire.Identity {
 func (n *Node) Addresses() *tampv1.AddressList {
 	m := n.member.Load()
 	p := m.placement()
-	list := &tampv1.AddressList{Version: uint64(len(p.Members) - len(m.genesis.Members))}
+	list := &tampv1.AddressList{Version: uint64(len(p.Members) - len(m.genesis.Members)), Process: m.transport.Process(m.id)}
 	for _, member := range p.Members {
 		if address := m.addresses.Advertised(member.Id); placement.HasLeft(p, member.Id) {
 			list.FormerAddresses = append(list.FormerAddresses, address)
 		} else {
-			list.Addresses = append(list.Addresses, address)
+			list.Addresses, list.Processes = append(list.Addresses, address), append(list.Processes, m.transport.Process(member.Id))
 		}
 	}
 	list.Version += uint64(len(list.FormerAddresses))

@@ -317,3 +317,27 @@ func TestAPreviewOfAnOverrideHasWhatOnlyTheSurvivorsLogHas(t *testing.T) {
 		}
 	}
 }
+
+// The record that names the newer snapshot may have been read from memory. A power cut would then leave neither.
+func TestABootSyncsItsLogBeforeItDeletesASnapshot(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1).snapshotting().found()
+	n := c.nodes[0]
+	c.writeUntilSnapshots(n, 1)
+	c.crash(n)
+	must(t, os.WriteFile(filepath.Join(n.cfg.DataDir, "shard-0", "older.snapshot"), nil, 0o600))
+	var synced, deleted atomic.Bool
+	n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".segment") {
+			synced.Store(true)
+		}
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, "older.snapshot") {
+			deleted.Store(synced.Load())
+		}
+		return nil
+	}))
+	c.start(n)
+	c.check(n)
+	if !deleted.Load() {
+		t.Error("the older snapshot was not deleted after a sync of the log")
+	}
+}

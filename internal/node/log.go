@@ -49,6 +49,10 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		h.node.cfg.Logger.Error("the data folder has lost changes: it is an old copy, or the end of its log is damaged. "+
 			"These shards recover from their other replicas, or wait for an override", "shards", shards, "evidence", evidence)
 	}
+	if err := h.log.SyncFound(); err != nil {
+		h.node.fail(h.node.diskFault("sync its log", errors.Join(err, h.log.Close())))
+		return
+	}
 	if err := h.forgetOtherSeats(boots); err != nil {
 		h.node.fail(h.node.diskFault("delete a replica that has moved", errors.Join(err, h.log.Close())))
 		return

@@ -120,9 +120,7 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 // hasOnlyReplica reports whether a member holds a shard that it could get from no other, or its damaged folder may.
 func (n *Node) hasOnlyReplica(identity *wire.Identity) bool {
 	p := placement.Stored(identity)
-	return identity.Genesis.Replicas == 1 && slices.ContainsFunc(placement.ShardsOf(p, identity.Id), func(shard uint32) bool {
-		return n.damaged != nil || !p.SeatOf(shard, identity.Id).IsMoving()
-	})
+	return identity.Genesis.Replicas == 1 && (placement.HoldsASeat(p, identity.Id) || n.damaged != nil && len(placement.ShardsOf(p, identity.Id)) > 0)
 }
 
 // refuseToJoin leaves the folder as it is. An empty one may only be a disk that is not mounted.

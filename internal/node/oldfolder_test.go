@@ -236,3 +236,22 @@ func TestAMemberWhoseIDWasGivenToAnotherStops(t *testing.T) {
 		t.Errorf("it went on as member 2: %v", err)
 	}
 }
+
+func TestANodeThatWasAddedToACopyMisleadsNoMemberThatIsOutOfTouch(t *testing.T) {
+	c := threeNodes(t)
+	c.crash(c.nodes...)
+	n := c.nodes[0]
+	c.start(n)
+	theirs := proto.CloneOf(placement.Initial(c.genesis))
+	theirs.Version, theirs.Members = 1, append(theirs.Members, &tampv1.Member{Id: 4, Name: "n4", Address: "n4.invalid:1"})
+	seat := &tampv1.Seat{Id: 2, Holder: 4, Epoch: 1, Former: []uint64{2}}
+	theirs.Shards[0].Seats[1] = seat
+	// The second time the stranger has taken its seat, so it may be all that is left of the cluster.
+	for want := range uint64(2) {
+		_, err := membershipService{node: n.Node}.Gossip(t.Context(), &wire.PlacementGossip{ClusterId: c.genesis.ClusterId, Member: 4, Placement: proto.CloneOf(theirs)})
+		if got := n.Placement().Version; got != want || err != nil {
+			t.Errorf("its placement has version %d, not %d: %v", got, want, err)
+		}
+		seat.Former = nil
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -134,6 +135,8 @@ func (n *Node) hearPlacement(ctx context.Context, m *member, theirs *wire.Placem
 	case own.Member(theirs.Member) != nil:
 		// Only the process at that member's address speaks for it.
 		return n.exchangePlacements(ctx, m, theirs.Member, own)
+	case !placement.HoldsASeat(theirs.Placement, theirs.Member):
+		// A node that was added to a copy, and calls the original's addresses, has never reached a replica of the copy.
 	case !n.Serving(), m.genesis.Replicas == 1 && n.now() < doubtAfterBoot && slices.ContainsFunc(m.hosted(), func(h *shardHost) bool { return h.unvouched.Load() }):
 		// All the members that it knows may have been replaced while it was down, or since its folder was copied.
 		return n.LearnPlacement(theirs.Placement)

@@ -3,10 +3,14 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/node"
@@ -255,5 +259,38 @@ func TestAChangeOfMembersThatCannotBeMadeChangesNothing(t *testing.T) {
 	}
 	if status, err := first.Status(t.Context(), &tampv1.StatusRequest{}); err != nil || status.Placement.Version != 0 {
 		t.Errorf("the placement is %v: %v", status.GetPlacement(), err)
+	}
+}
+
+func TestAClientOfACopyDoesNotLearnTheOriginalsAddresses(t *testing.T) {
+	t.Parallel()
+	config := server.Config{Node: node.Config{DataDir: t.TempDir()}}
+	original, added := servertest.Run(t, config), servertest.StartNode(t)
+	c := connectTo(t, client.Config{}, original)
+	_, err := c.Init(t.Context(), client.InitOptions{})
+	check(t, err)
+	settled(t, c)(c.AddNodes(t.Context(), added.Address))
+	settled(t, c)(c.RemoveNodes(t.Context(), "n2"))
+	original.Stop()
+	copied := t.TempDir()
+	check(t, os.CopyFS(copied, os.DirFS(config.Node.DataDir)))
+	config.Listen = original.Address
+	servertest.Run(t, config)
+
+	// It probes again only if it has not taken the address.
+	var probes atomic.Int64
+	count := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, req, reply, conn, options...)
+		if err == nil && strings.HasSuffix(conn.Target(), original.Address) {
+			probes.Add(1)
+		}
+		return err
+	})
+	ofCopy := connectTo(t, client.Config{DialOptions: []grpc.DialOption{count}}, servertest.Run(t, server.Config{Node: node.Config{DataDir: copied}}))
+	_, err = ofCopy.Status(t.Context())
+	check(t, err)
+	eventually(t, "the client to probe the original", func() bool { return probes.Load() > 1 || len(ofCopy.Addresses()) > 1 })
+	if got := ofCopy.Addresses(); len(got) > 1 {
+		t.Errorf("it uses %v", got)
 	}
 }

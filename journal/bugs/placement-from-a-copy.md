@@ -7,5 +7,6 @@
 **Cause.** Unlike the peer streams, gossip did not call its sender back.
 
 **Fix.** A member that hears of a newer placement asks the process at the sender's address for it. That costs one call for each change.
+A stranger cannot be called back. One that was added to a copy, and dials the original's addresses, could mislead a member that was restarting. It is now believed only if it holds a seat that has finished moving, which such a node never does.
 
-**Test.** `TestACopyOfAMemberCannotPassOnAPlacement`.
+**Tests.** `TestACopyOfAMemberCannotPassOnAPlacement` and `TestANodeThatWasAddedToACopyMisleadsNoMemberThatIsOutOfTouch`.

@@ -150,13 +150,19 @@ class Nodes:
         listed = self._list_addresses(address)
         if not listed or not int(listed["version"]):
             return
-        members = [a for a in listed["addresses"] if a in self._addresses or self._list_addresses(a)]
+        processes = dict(zip(listed["addresses"], listed.get("processes", []), strict=False))
+        members = [a for a in listed["addresses"] if a in self._addresses or self._runs(a, processes.get(a))]
         random.shuffle(members)
         staying = [a for a in self._given if a not in listed["former_addresses"]]
         # A cluster that is restored from this one may be at the first addresses again.
         addresses = list(dict.fromkeys(staying + members + self._given))
         if set(addresses) != set(self._addresses) or address in listed["former_addresses"]:
             self._addresses, self._preferred = addresses, random.randrange(max(len(set(staying + members)), 1))
+
+    def _runs(self, address: str, process: str | None) -> bool:
+        """A copy of a cluster lists its original's addresses. A node of an earlier release names no processes."""
+        own = self._list_addresses(address)
+        return own is not None and (process is None or own.get("process", process) == process)
 
     def _list_addresses(self, address: str) -> Message | None:
         try:

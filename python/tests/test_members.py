@@ -48,3 +48,12 @@ def test_nor_while_the_clients_cluster_is_down(monkeypatch: pytest.MonkeyPatch, 
 def test_a_member_that_is_down_counts_at_its_new_address(monkeypatch: pytest.MonkeyPatch) -> None:
     answer = status(1, dict.fromkeys(OWN, "ACTIVE"), addresses=["a:1", "b:1", "new:1"])
     assert survey(monkeypatch, ["a:1", "new:1"], {"a:1": answer}) == 1
+
+
+def test_a_client_of_a_copy_does_not_learn_the_originals_addresses(monkeypatch: pytest.MonkeyPatch) -> None:
+    listed = {"version": "1", "addresses": ["original:1", "added:1"], "former_addresses": [], "processes": ["1", "2"]}
+    processes = {"copy:1": "1", "original:1": "7", "added:1": "2"}
+    monkeypatch.setattr(_nodes.Nodes, "_list_addresses", lambda _, address: listed | {"process": processes[address]})
+    nodes = _nodes.Nodes(["copy:1"], None, None, timeout=1)
+    nodes._learn("copy:1")
+    assert nodes._addresses == ["copy:1", "added:1"]

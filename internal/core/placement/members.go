@@ -87,6 +87,11 @@ func HasLeft(p *tampv1.Placement, member uint64) bool {
 	return p.Member(member).GetState() != tampv1.MemberState_MEMBER_STATE_ACTIVE && len(ShardsOf(p, member)) == 0
 }
 
+// HoldsASeat reports whether a member has a seat that is not moving.
+func HoldsASeat(p *tampv1.Placement, member uint64) bool {
+	return slices.ContainsFunc(ShardsOf(p, member), func(shard uint32) bool { return !p.SeatOf(shard, member).IsMoving() })
+}
+
 // ShardsOf returns the shards of which a member keeps a replica.
 func ShardsOf(p *tampv1.Placement, member uint64) []uint32 {
 	var shards []uint32

@@ -197,6 +197,21 @@ func (l *Log) apply(record *wire.LogRecord, in *wire.Segment) error {
 	return nil
 }
 
+// SyncFound makes what the boot has read durable. If the last process was killed, its last record may have been read from
+// memory, and not yet be on the disk. Call it before deleting anything that only an earlier record names.
+func (l *Log) SyncFound() error {
+	return l.change(func() error {
+		if len(l.index.Segments) == 0 {
+			return nil
+		}
+		last, err := l.fs.OpenReadWrite(l.segmentPath(l.lastSegment().File), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return errors.Join(last.SyncData(), last.Close(), syncDir(l.fs, l.dir), syncDir(l.fs, l.fs.PathDir(l.dir)))
+	})
+}
+
 // Write makes the writes as one atomic change, syncs it, and then sets the sync marker.
 func (l *Log) Write(writes ...Write) error {
 	record := &wire.LogRecord{Writes: make([]*wire.ShardWrite, len(writes))}

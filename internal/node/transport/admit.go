@@ -38,6 +38,17 @@ type admission struct {
 	refusal   error
 }
 
+// Process returns the random name of this process, or of the latest that was admitted as another member, or 0.
+func (t *Transport) Process(member uint64) uint64 {
+	if member == t.cfg.ID {
+		return t.process
+	}
+	if p := t.peer(member); p != nil {
+		return p.admission.admitted.Load()
+	}
+	return 0
+}
+
 // admit refuses a caller that is not the member's own process. It learns the move of one that is.
 func (t *Transport) admit(ctx context.Context, from *peer, g *wire.Greeting) error {
 	if known := t.cfg.Addresses.move(g.From); g.Move.GetNumber() < known.GetNumber() {

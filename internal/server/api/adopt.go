@@ -114,10 +114,10 @@ func (s *Service) ListUnneeded(req *tampv1.ListUnneededRequest, stream tampv1.Ta
 
 func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, send func(*tampv1.Unneeded) error) error {
 	var after uint64
-	for visit, seen := s.readShard, tablesPerVisit; seen == tablesPerVisit; visit = s.node.Inspect {
+	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		var images []*catalog.Image
 		seen = 0
-		err := visit(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
 					images = append(images, t.Image())

@@ -71,11 +71,11 @@ func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_L
 
 func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, send func(*tampv1.ListTablesResponse) error) error {
 	var after uint64
-	// A replica only moves forward, so one linearizable visit covers the later ones.
-	for visit, more := s.readShard, true; more; visit = s.node.Inspect {
+	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
+	for more := true; more; {
 		part := &tampv1.ListTablesResponse{}
 		var described catalog.Descriptions
-		err := visit(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 			seen, size := 0, 0
 			more = false
 			for t := range c.TablesAfter(catalog.TableID(after)) {

@@ -46,9 +46,9 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 	var best []match
 	var described catalog.Descriptions
 	var after uint64
-	for visit, seen := s.readShard, tablesPerVisit; seen == tablesPerVisit; visit = s.node.Inspect {
+	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		seen = 0
-		err := visit(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 			for t := range c.TablesAfter(catalog.TableID(after)) {
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {

@@ -302,7 +302,7 @@ func (s *Service) liveFiles(ctx context.Context, shard uint32, checked map[uint6
 				}
 				name := table.GetSpec().GetName()
 				listing.request = &tampv1.ListFilesRequest{Table: name, Unfinished: true}
-				if err := listing.ofTable(ctx, s, name); err != nil && status.Code(err) != codes.NotFound {
+				if err := listing.elsewhere(ctx, s, shard); err != nil && status.Code(err) != codes.NotFound {
 					return err
 				}
 				checked[table.GetId()] = versionOf(table)

@@ -511,8 +511,13 @@ type AddressList struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Those of members that have left, where no other member is now.
 	FormerAddresses []string `protobuf:"bytes,3,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each address, the random name of the process that the node which answers knows as that member, or 0.
+	// A copy of a cluster lists its original's addresses, so use a new one only if it answers as that process.
+	Processes []uint64 `protobuf:"fixed64,4,rep,packed,name=processes,proto3" json:"processes,omitempty"`
+	// That of the node which answers.
+	Process       uint64 `protobuf:"fixed64,5,opt,name=process,proto3" json:"process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddressList) Reset() {
@@ -566,6 +571,20 @@ func (x *AddressList) GetFormerAddresses() []string {
 	return nil
 }
 
+func (x *AddressList) GetProcesses() []uint64 {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+func (x *AddressList) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_placement_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_placement_proto_rawDesc = "" +
@@ -597,11 +616,13 @@ const file_proto_tamp_v1_placement_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"T\n" +
 	"\x14ListAddressesRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"p\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xa8\x01\n" +
 	"\vAddressList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12)\n" +
-	"\x10former_addresses\x18\x03 \x03(\tR\x0fformerAddresses*Z\n" +
+	"\x10former_addresses\x18\x03 \x03(\tR\x0fformerAddresses\x12\x1c\n" +
+	"\tprocesses\x18\x04 \x03(\x06R\tprocesses\x12\x18\n" +
+	"\aprocess\x18\x05 \x01(\x06R\aprocess*Z\n" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_LEAVING\x10\x01\x12\x18\n" +
