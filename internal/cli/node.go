@@ -54,7 +54,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
-	fmt.Fprintln(out.stdout, `Deleting and retention will be paused in every table. Check them with "tamp verify", then: tamp resume --all --deleting; tamp resume --all --retention`)
+	fmt.Fprintln(out.stdout, `Deleting and retention will be paused in every table of its shards. Check them with "tamp verify", then: tamp resume --all --deleting; tamp resume --all --retention`)
 	if c.Credential != "" {
 		fmt.Fprintln(out.stdout, `Credentials will be suspended. Revocations come back from the store, if there is one. Check "tamp credential list", then: tamp credential resume --all`)
 	}

@@ -13,6 +13,7 @@ func TestOnlyANodeThatIsOutOfTouchTakesAStrangersPlacement(t *testing.T) {
 	n := c.nodes[0]
 	grown, err := placement.Add(n.Placement(), []*tampv1.Member{{Address: "n4.invalid:1"}})
 	must(t, err)
+	grown.Shards[0].Seats[1] = &tampv1.Seat{Id: 2, Holder: 4, Epoch: 1} // A stranger without a seat is never believed.
 	offer := func() uint64 {
 		_, err := membershipService{node: n.Node}.Gossip(t.Context(), &wire.PlacementGossip{ClusterId: c.genesis.ClusterId, Member: 4, Placement: grown})
 		must(t, err)
