@@ -257,6 +257,7 @@ type backupDeleteCmd struct {
 	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
 	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
 	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although a cluster may then delete files that the manifest names."`
+	Copying  bool   `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
 	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
 	vaultFlags
 	connectFlags
@@ -289,8 +290,8 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
 				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
 		}
-		if in.Copies > 0 && !c.Restored {
-			return fmt.Errorf(`nothing was deleted: a table is being restored from %s; finish that, end it with "tamp table restore --cancel", or add --restored`, in.ID)
+		if in.Copies > 0 && !c.Copying {
+			return fmt.Errorf(`nothing was deleted: a table is being restored from %s; finish that, end it with "tamp table restore --cancel", or add --copying`, in.ID)
 		}
 		if in.Exported && !c.Exported {
 			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster, and any that is restored from it, from deleting the manifest's files; "+

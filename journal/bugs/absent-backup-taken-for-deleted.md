@@ -7,6 +7,7 @@
 | Seed | Steps |
 | --- | --- |
 | 18030047 of 5179be2 | The backup is marked, and waits for a stamp. A shard looks for its part again, meets an outage, and fails it. It is exported. A rollback takes that mark and a stamp that the log does not yet have. The backup is removed as failed. |
+| 18202182 of 9f73e81, an upgrade | The same steps, with a restart of the leader before the stamp is logged. |
 | 19033059 of 5179be2 | The backup is marked and then failed. A rollback that takes no stamp hides it, and it is forgotten. The store comes back with it, it is exported, and its files go. |
 | 16067623 of 3c2a62b | A backup of the minute after a cold start has no stamp after it. A rollback takes it, and it is forgotten. |
 
@@ -22,6 +23,7 @@
 
 **Cost.** Shard 0 stamps every 4 s. An export from a backup takes up to 4 s more, or 9 s if its cluster is down. Each cluster keeps 256 small objects more. A backup that is removed by hand holds its files until `--accept-store`.
 
-**Tests.** Those of `internal/chores/roster/absence_test.go`. The simulator no longer gives up on a backup that the store lost while it ran, and excuses a lost mark only until the export is confirmed.
+**Tests.** Those of `internal/chores/roster/absence_test.go`. The seeds are `TestABackupOnOfferOutlastsAnOutageAndTheLossOfItsMark`, `TestABackupThatComesBackAfterItWasForgottenHoldsItsFiles` and `TestARollbackPastABackupOfAColdStartsMinuteFreesNoFile`.
+The simulator no longer gives up on a backup that the store lost while it ran, and excuses a lost mark only until the export is confirmed.
 
 **Rejected.** Expiring an absent backup by count: it may have been exported, and its mark is absent too. Making a backup wait out the cold start's minute: the record makes that needless.

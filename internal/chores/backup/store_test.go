@@ -119,6 +119,14 @@ func TestClearingAClustersBackupsKeepsAnExportedOne(t *testing.T) {
 	r.wantFailure("keep it until nothing reads them", "backup", "delete", exported[:16], "--restored", "--yes")
 }
 
+func TestClearingAwayADrillSparesABackupThatATableIsRestoredFrom(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	must(t, r.vault.ClaimForCopy(r.ctx, r.backups()[0].ID, 1, "t"))
+	r.wantFailure("a table is being restored", "backup", "delete", id, "--restored")
+	r.tamp("backup", "delete", id, "--copying")
+}
+
 func TestABackupsMarksAskForItsEncryption(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	r.tamp("config", "set", "--store-encryption", "AES256")

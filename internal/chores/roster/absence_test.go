@@ -103,6 +103,23 @@ func TestAnOutageFailsNoBackupThatIsOnOffer(t *testing.T) {
 	})
 }
 
+// The backup is exported while it waits for a stamp. A rollback then takes the mark, and only a stamp that the log does not have.
+func TestABackupOnOfferOutlastsAnOutageAndTheLossOfItsMark(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		id, release := c.offerBackup()
+		c.merge()
+		own := c.store.mount(disk{})
+		time.Sleep(time.Minute)
+		c.store.mount(maps.Clone(own))
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.store.mount(own)
+		release()
+		c.wantAfterAWhile(kept, files...)
+		c.wantBackup(id)
+	})
+}
+
 // A new leader of another shard may fail it, since it cannot know that the backup is on offer.
 func TestABackupThatFailsOnceItIsOnOfferLastsUntilItExpires(t *testing.T) {
 	inCluster(t, func(c *cluster) {
