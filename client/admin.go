@@ -71,9 +71,11 @@ func (c *Client) DropEmptyTable(ctx context.Context, table string, id uint64) er
 	return remove(ctx, c, tampv1.TampClient.DropTable, &tampv1.DropTableRequest{Table: table, Id: id, IfEmpty: true})
 }
 
-// CancelJob ends a job and frees its inputs, quarantined ones too.
+// CancelJob ends a job and frees its inputs, quarantined ones too. If a try goes unanswered and the job is then gone,
+// the outcome is unknown: it may have committed first.
 func (c *Client) CancelJob(ctx context.Context, table string, job uint64) error {
-	return remove(ctx, c, tampv1.TampClient.CancelJob, &tampv1.CancelJobRequest{Table: table, Job: job})
+	_, err := change(ctx, c, tampv1.TampClient.CancelJob, &tampv1.CancelJobRequest{Table: table, Job: job})
+	return err
 }
 
 // remove counts "not found" as success once a try has gone unanswered, since that try may have done it.

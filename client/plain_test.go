@@ -197,6 +197,15 @@ func TestPlainCallTellsRefusedFromUnknown(t *testing.T) {
 	})
 }
 
+func TestACancelWhoseReplyWasLostDoesNotClaimAJobThatIsGone(t *testing.T) {
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		cluster.Nodes[0].Table, cluster.Nodes[1].Table = tableAfter(0, errUnavailable), tableAfter(0, refusal(notFound))
+		if err := c.CancelJob(t.Context(), "t", 1); !errors.Is(err, client.ErrUnknown) {
+			t.Fatalf("the job may have committed, and the cancel got %v", err)
+		}
+	})
+}
+
 func TestDropWhoseReplyWasLostSucceeds(t *testing.T) {
 	for _, arrived := range []bool{true, false} {
 		script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {

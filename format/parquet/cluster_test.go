@@ -78,6 +78,7 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 	}
 
 	checkUploadBesideUndeclaredFiles(ctx, t, c, store)
+	checkUploadToADroppedTable(ctx, t, c, store)
 
 	var listing *tampv1.Listing
 	for ; len(listing.GetRuns()) != 1; time.Sleep(10 * time.Millisecond) {
@@ -128,5 +129,32 @@ func checkUploadBesideUndeclaredFiles(ctx context.Context, t *testing.T, c *clie
 	must(err)
 	if options := table.GetSpec().GetFormatOptions(); !strings.Contains(options, `"note"`) {
 		t.Errorf("the options are %s, which hides a column of the older file", options)
+	}
+}
+
+func checkUploadToADroppedTable(ctx context.Context, t *testing.T, c *client.Client, store worker.Store) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	spec := newTable("k").spec
+	spec.Name = "remade"
+	dropped, err := c.CreateTable(ctx, spec)
+	must(err)
+	ingest, err := c.BeginIngest(ctx, spec.Name)
+	must(err)
+	defer ingest.Close()
+	must(c.DropTable(ctx, spec.Name, dropped.GetId()))
+	_, err = c.CreateTable(ctx, spec)
+	must(err)
+	data := fileOf(t, base{2, 20})
+	_, err = parquet.Upload(ctx, c, store, ingest, "0.parquet", bytes.NewReader(data), int64(len(data)))
+	must(err)
+	table, err := c.GetTable(ctx, spec.Name)
+	must(err)
+	if options := table.GetSpec().GetFormatOptions(); options != spec.GetFormatOptions() {
+		t.Errorf("an ingest into the dropped table gave the new one the options %s", options)
 	}
 }

@@ -34,7 +34,7 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	}
 	// Declarations only grow, so a file that fits the lease's spec fits every later one.
 	if options != ingest.Table.GetFormatOptions() {
-		if err := Declare(ctx, c, ingest.Table.GetName(), options); err != nil {
+		if err := DeclareFor(ctx, c, ingest, options); err != nil {
 			return nil, err
 		}
 	}
@@ -94,13 +94,22 @@ func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.Ta
 // Declare adds to a table the columns of format options that [Describe] returned. It fails, and changes nothing, if
 // another writer has meanwhile declared columns with which they cannot be merged.
 func Declare(ctx context.Context, c *client.Client, table, formatOptions string) error {
+	return declare(ctx, c, table, 0, formatOptions)
+}
+
+// DeclareFor is [Declare] for an ingest's table. If that was dropped, it leaves a new one of the same name alone, and the commit is late.
+func DeclareFor(ctx context.Context, c *client.Client, ingest *client.Ingest, formatOptions string) error {
+	return declare(ctx, c, ingest.GetTable().GetName(), ingest.GetTableId(), formatOptions)
+}
+
+func declare(ctx context.Context, c *client.Client, table string, id uint64, formatOptions string) error {
 	wanted, err := columns.Parse(formatOptions)
 	if err != nil {
 		return err
 	}
 	for {
 		found, err := c.GetTable(ctx, table)
-		if err != nil {
+		if err != nil || id != 0 && found.GetId() != id {
 			return err
 		}
 		current, err := newCodec(found.GetSpec())

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -120,6 +121,9 @@ func cancelPage(ctx context.Context, conn *connection, filter *tampv1.ListJobsRe
 	for _, j := range page.Jobs {
 		cancels.Go(func() error {
 			err := conn.CancelJob(ctx, j.Table, j.Job.GetId())
+			if errors.Is(err, client.ErrUnknown) { // It matters only that the job has ended.
+				err = conn.CancelJob(ctx, j.Table, j.Job.GetId())
+			}
 			if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 				return nil // It ended meanwhile.
 			}

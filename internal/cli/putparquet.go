@@ -45,7 +45,7 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	if commits, err := c.willCommit(ctx, conn); !commits {
 		return runs, err
 	}
-	return runs, parquet.Declare(ctx, conn.Client, c.Table, spec.FormatOptions)
+	return runs, parquet.DeclareFor(ctx, conn.Client, ingest, spec.FormatOptions)
 }
 
 // willCommit foresees the verdicts that add no rows. A replay goes on to its commit, which compares it with the original.

@@ -103,9 +103,11 @@ class Client:
                 raise
             self._declare(table, options)
 
-    def _declare(self, table: str, options: Options) -> None:
+    def _declare(self, table: str, options: Options, table_id: str | None = None) -> None:
         while True:
             current = self._nodes.call("GET", table_path(table))["table"]
+            if table_id not in (None, current["id"]):
+                return  # The lease's table was dropped, so its commit will be late.
             declared = found = Options.of_table(current["spec"])
             if declared.sort_by != options.sort_by:
                 raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
@@ -226,7 +228,7 @@ class Client:
             runs = in_parallel(write_run, list(enumerate(by_cell(rows, append.partition, append.window))))
             # Last, so that rows that are refused leave no column behind.
             if adds_columns:
-                self._declare(spec["name"], own)
+                self._declare(spec["name"], own, lease.granted["table_id"])
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, pa.ArrowCapacityError) as error:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
         except NoVerdictError as error:

@@ -69,6 +69,8 @@ class Nodes:
             self._tls = ssl.create_default_context(cafile=ca)
         # The cluster's id, which every call names so that another cluster refuses it. 0 until it is known.
         self._cluster = 0
+        # The ids, in hex, of the clusters that it has been in and of those that they were restored from.
+        self._ancestors: set[str] = set()
         self._preferred = random.randrange(len(addresses))
         self._lock = threading.Lock()
         # By process too: one that shared a socket with its parent could read the parent's answer.
@@ -124,7 +126,7 @@ class Nodes:
                 raise
             except _TryAgainError as trouble:
                 troubles[address] = f"{address}: {trouble}"
-                if isinstance(trouble, _OtherClusterError) and trouble.successor:
+                if isinstance(trouble, _OtherClusterError) and (trouble.successor or len(self._ancestors) > 1):
                     self._survey(patience)
                 pause = trouble.throttled
                 if pause is None:
@@ -190,25 +192,30 @@ class Nodes:
             listed = status.get("ready") and _count(status, addresses, found) == len(addresses)
             answered = sum(_cluster_of(other) == cluster for other in found.values())
             if cluster == self._cluster or (not self._cluster and (listed or 2 * answered > len(addresses))):
-                self._cluster = cluster
+                self._join(status)
                 return
         enough = bool(self._cluster) or ",".join(addresses) == LOCAL_CLUSTER
         for status in found.values():
             own = _count(status, addresses, found)
             if not self._cluster and 2 * own > len(addresses):
-                self._cluster = _cluster_of(status)
+                self._join(status)
                 return
             # A stranger may answer at a stray address while the client's own cluster is down, so one is not enough.
             enough = enough or own >= max(2, min(len(addresses) / 2, len(_members_of(status))))
-        origin = f"{self._cluster:016x}-" if self._cluster else ""
-        choices = {a: _cluster_of(s) for a, s in found.items() if s["genesis"]["restored_from"].startswith(origin)}
+        # A restore may be done again, so a cluster that comes from any ancestor may have taken this one's place.
+        heirs = {a: s for a, s in found.items() if not self._cluster or _source_of(s) in self._ancestors}
+        choices = {a: _cluster_of(s) for a, s in heirs.items()}
         if len(set(choices.values())) > 1:
             places = ", ".join(f"{address} is in {cluster:016x}" for address, cluster in sorted(choices.items()))
             raise RefusedError("CONFLICT", f"the addresses are of different clusters ({places}); give the nodes of one")
         if denial and not found and not self._cluster:
             raise denial
-        if enough:
-            self._cluster = next(iter(choices.values()), self._cluster)
+        if enough and heirs:
+            self._join(next(iter(heirs.values())))
+
+    def _join(self, status: Message) -> None:
+        self._cluster = _cluster_of(status)
+        self._ancestors |= {f"{self._cluster:016x}", _source_of(status)} - {""}
 
     def _ask(
         self, address: str, method: str, path: str, payload: bytes | None, patience: float, cluster: int | None
@@ -281,6 +288,11 @@ def _decode(status: int, text: bytes) -> list[Message]:
     if code == "THROTTLED":
         raise _TryAgainError(reason, throttled=max(wait_ms / 1000, 0.01))
     raise RefusedError(code, reason, dropped_id) if code else _TryAgainError(reason)
+
+
+def _source_of(status: Message) -> str:
+    """Returns the id of the cluster from whose backup this one was restored, or ""."""
+    return str(status["genesis"]["restored_from"]).partition("-")[0]
 
 
 def _read_secret(path: str) -> str:

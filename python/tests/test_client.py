@@ -397,6 +397,41 @@ def test_a_client_learns_the_member_that_replaces_its_own(
         assert client.sequence("t", "p") == 0
 
 
+def test_a_client_follows_a_restore_that_is_done_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    nodes = _nodes.Nodes(["127.0.0.1:1"], None, None, 0.5)
+    genesis: dict[str, object] = {"members": [{"address": "127.0.0.1:1"}]}
+
+    def ask(address: str, method: str, path: str, payload: object, patience: float, named: int | None) -> object:
+        if named not in (None, genesis["cluster_id"]):
+            raise _nodes._OtherClusterError("another cluster", False)
+        return [{"genesis": genesis}]
+
+    monkeypatch.setattr(nodes, "_ask", ask)
+    for cluster, source in (2, 1), (3, 1), (4, 2):
+        genesis |= {"cluster_id": cluster, "restored_from": f"{source:016x}-20260102T150405.000Z"}
+        nodes.call("GET", "/v1/tables/t")
+    genesis |= {"cluster_id": 5, "restored_from": f"{9:016x}-20260102T150405.000Z"}
+    with pytest.raises(tamp.NoVerdictError):
+        nodes.call("GET", "/v1/tables/t")
+
+
+def test_an_append_whose_table_is_replaced_declares_only_under_its_new_lease(
+    client: tamp.Client, events: str, command: Command, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    upload = client._upload
+
+    def replace_table(*args: Any) -> Any:
+        monkeypatch.undo()
+        assert "failed" not in command("table", "drop", events, "--yes")
+        client.create_table(events, ROWS.schema, sort_by=["v"])
+        return upload(*args)
+
+    monkeypatch.setattr(client, "_upload", replace_table)
+    # Its first lease is late, and the second is of the new table.
+    client.append(events, ROWS.append_column("extra", pa.array([1, 2])))
+    assert count(client, events) == 2
+
+
 def test_another_cluster_refuses_a_client(table: str) -> None:
     with tamp.Client(os.environ["TAMP_CLUSTER"], timeout=2) as client:
         client._nodes._cluster = 0xAB

@@ -45,7 +45,7 @@ type Node struct {
 	// State is its status. Init stores the genesis there.
 	State atomic.Pointer[tampv1.NodeStatus]
 	List  func(grpc.ServerStreamingServer[tampv1.Listing]) error
-	// Table answers GetTable and DropTable.
+	// Table answers GetTable, DropTable and CancelJob.
 	Table func(context.Context) (*tampv1.Table, error)
 
 	cluster  *Cluster
@@ -262,6 +262,11 @@ func (n *Node) ListFiles(_ *tampv1.ListFilesRequest, stream grpc.ServerStreaming
 func (n *Node) GetTable(ctx context.Context, _ *tampv1.GetTableRequest) (*tampv1.GetTableResponse, error) {
 	table, err := n.DropTable(ctx, nil)
 	return &tampv1.GetTableResponse{Table: table}, err
+}
+
+// CancelJob implements [tampv1.TampServer].
+func (n *Node) CancelJob(ctx context.Context, _ *tampv1.CancelJobRequest) (*tampv1.Table, error) {
+	return n.DropTable(ctx, nil)
 }
 
 // DropTable implements [tampv1.TampServer].
