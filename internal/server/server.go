@@ -23,7 +23,7 @@ import (
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/server/home"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 const (
@@ -161,7 +161,8 @@ func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 }
 
 func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Server {
-	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), service.CheckCluster(), extra),
+	counting := []grpc.ServerOption{grpc.ChainStreamInterceptor(intake.CountCalls)}
+	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), counting, service.CheckCluster(), extra),
 		grpc.MaxConcurrentStreams(maxStreamsPerConn),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetingLimit),
@@ -171,7 +172,7 @@ func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Serve
 		grpc.WaitForHandlers(true),
 		api.LimitListings(api.MaxListingAge),
 	)...)
-	tampv1.RegisterTampServer(server, service)
+	service.Register(server)
 	return server
 }
 

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 // split deals the connections of one listener out to the two gRPC servers and to HTTP/1, so that each is
 // served by its own transport. It returns when the listener closes.
 func split(l *limitedListener, sec security, memberSide, clientSide, httpSide *side, log *slog.Logger) {
+	arrivals := &intake.Arrivals{Limit: intake.BudgetBytes, Log: log}
 	for {
 		conn, spare, err := l.accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -49,7 +52,7 @@ func split(l *limitedListener, sec security, memberSide, clientSide, httpSide *s
 			case member:
 				memberSide.offer(&greeted{Conn: accepted, unread: start})
 			default:
-				clientSide.offer(&greeted{Conn: accepted, unread: start})
+				clientSide.offer(arrivals.Watch(&greeted{Conn: accepted, unread: start}))
 			}
 		}()
 	}

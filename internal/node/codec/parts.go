@@ -18,40 +18,64 @@ const MaxParts = 1 << 19
 // Server is Codec, but refuses a client's request of more than MaxParts before it decodes it.
 type Server struct{ Codec }
 
+// Weighed is a message to be decoded only if Admit agrees. Admit may wait.
+type Weighed struct {
+	Message any
+	// The parts of a message of up to this size are not counted.
+	FreeBytes int
+	Admit     func(bytes, parts int) bool
+	// Decoded says whether Admit agreed.
+	Decoded bool
+}
+
 // Unmarshal implements encoding.CodecV2.
 func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
-	if r, ok := v.(*Request); ok {
-		r.encoded = grow(r.encoded[:0], data.Len())
-		data.CopyTo(r.encoded)
-		return checkParts(data, (*tampv1.SessionRequest)(nil))
+	freeBytes := 2 * MaxParts
+	weighed, _ := v.(*Weighed)
+	if weighed != nil {
+		v, freeBytes = weighed.Message, min(freeBytes, weighed.FreeBytes)
 	}
-	if m, ok := v.(proto.Message); ok {
-		if err := checkParts(data, m); err != nil {
+	m, _ := v.(proto.Message)
+	request, _ := v.(*Request)
+	if request != nil {
+		m = (*tampv1.SessionRequest)(nil)
+	}
+	var parts int
+	if m != nil && data.Len() > freeBytes {
+		var err error
+		if parts, err = checkParts(data, m); err != nil {
 			return err
 		}
+	}
+	if weighed != nil {
+		if weighed.Decoded = weighed.Admit(data.Len(), parts); !weighed.Decoded {
+			return nil
+		}
+	}
+	if request != nil {
+		request.encoded = grow(request.encoded[:0], data.Len())
+		data.CopyTo(request.encoded)
+		return nil
 	}
 	return s.Codec.Unmarshal(data, v)
 }
 
-func checkParts(data mem.BufferSlice, m proto.Message) error {
-	if data.Len() <= 2*MaxParts {
-		return nil
-	}
+func checkParts(data mem.BufferSlice, m proto.Message) (parts int, err error) {
 	// Members are trusted, and their messages are in another package.
 	of := m.ProtoReflect().Descriptor()
 	if of.ParentFile().Package() != "tamp.v1" {
-		return nil
+		return 0, nil
 	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
 	parts, ok := countParts(buf.ReadOnlyData(), of)
 	if !ok {
-		return fmt.Errorf("the request is not a valid %s", of.Name())
+		return 0, fmt.Errorf("the request is not a valid %s", of.Name())
 	}
 	if parts > MaxParts {
-		return fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
+		return 0, fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
 	}
-	return nil
+	return parts, nil
 }
 
 // countParts reports false for bytes that it cannot read, of which the generated decoder might make more.

@@ -4,8 +4,13 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A Request keeps at most this much memory for the next, so that one large request does not make an idle session large.
-const keptRequestBytes = 64 << 10
+// A Request keeps little memory for the next, so that one large request does not make an idle session large.
+const (
+	keptRequestBytes = 64 << 10
+	// These hold even while the requests stay large.
+	mostKeptBytes = 1 << 20
+	mostKeptParts = 2048
+)
 
 // A Request is a tampv1.SessionRequest that a node has received and not yet decoded. One serves a whole
 // stream, and decodes its commits without allocating.
@@ -36,7 +41,8 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 			s.err = visit(&r.call, len(s.bytes()))
 		}
 	}
-	if cap(r.encoded) > keptRequestBytes && len(r.encoded) < cap(r.encoded)/8 {
+	shrunk := cap(r.encoded) > keptRequestBytes && len(r.encoded) < cap(r.encoded)/8
+	if shrunk || cap(r.encoded) > mostKeptBytes || cap(r.pointers)+cap(r.decoder.pointers) > mostKeptParts {
 		*r = Request{}
 	}
 	return head.GetSession(), s.err

@@ -13,10 +13,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const readyPattern = "GET /readyz"
+const (
+	readyPattern = "GET /readyz"
+	callsPattern = "/v1/"
+)
 
 // admit is the one check. The context that it returns names the caller, and ends, with the reason as
 // its cause, if the credential is revoked or can no longer be confirmed. leave must follow.
@@ -60,34 +64,17 @@ func secretIn(authorization []string) string {
 	return strings.TrimSpace(password)
 }
 
-// ServerOptions put the check before every call of a gRPC server.
+// ServerOptions put the check before every call of a gRPC server. The server must serve them all as streams, so that the
+// check comes before the request is read. A plain call is refused.
 func (k *Keyring) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(k.checkUnary), grpc.ChainStreamInterceptor(k.checkStream)}
-}
-
-func (k *Keyring) admitMethod(ctx context.Context, method string) (context.Context, func(), error) {
-	return k.admit(ctx, metadata.ValueFromIncomingContext(ctx, "authorization"), methodRules[method])
-}
-
-func (k *Keyring) checkUnary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	ctx, leave, err := k.admitMethod(ctx, info.FullMethod)
-	if err != nil {
-		return nil, err
+	refuse := func(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler) (any, error) {
+		return nil, status.Error(codes.Internal, "this call is not registered as a stream")
 	}
-	defer leave()
-	caller := CallerOf(ctx)
-	if err := caller.confineRequest(req); err != nil {
-		return nil, err
-	}
-	resp, err := handler(ctx, req)
-	if err != nil && ctx.Err() != nil {
-		return nil, whyEnded(ctx)
-	}
-	return resp, err
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuse), grpc.ChainStreamInterceptor(k.checkStream)}
 }
 
 func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	ctx, leave, err := k.admitMethod(stream.Context(), info.FullMethod)
+	ctx, leave, err := k.admit(stream.Context(), metadata.ValueFromIncomingContext(stream.Context(), "authorization"), methodRules[info.FullMethod])
 	if err != nil {
 		return err
 	}
@@ -124,6 +111,12 @@ func (s admittedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil {
 		return err
 	}
+	if weighed, ok := request.(*codec.Weighed); ok {
+		if !weighed.Decoded {
+			return nil // Its receiver refuses it.
+		}
+		request = weighed.Message
+	}
 	return s.caller.confineRequest(request)
 }
 
@@ -145,6 +138,10 @@ func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
 			if caller := CallerOf(ctx); pageRules[pattern]&anyScope == 0 && caller.Tables != "" {
 				refusePage(w, status.Convert(caller.confineRequest(nil)))
 				return
+			}
+			if pattern == callsPattern {
+				// The gRPC server ends these itself, with the reason, which a context that ended first would hide.
+				ctx = context.WithValue(r.Context(), callerKey{}, CallerOf(ctx))
 			}
 			r = r.WithContext(ctx)
 		}

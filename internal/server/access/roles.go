@@ -86,7 +86,7 @@ var pageRules = map[string]rule{
 	"GET /healthz": public,
 	readyPattern:   public,
 	// The gateway turns these into gRPC calls, which are checked as such.
-	"/v1/":                  everyone | inOutage | anyScope,
+	callsPattern:            everyone | inOutage | anyScope,
 	"GET /metrics":          readers | inOutage,
 	"GET /{$}":              readers | inOutage | anyScope,
 	"GET /dashboard/{file}": readers | inOutage | anyScope,

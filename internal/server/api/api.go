@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -43,6 +44,7 @@ type Service struct {
 	certificate  Certificate
 	leads        leadsHint
 	longListings listingShares
+	decoded      intake.Budget
 	backups      backupCache
 	watch        watch
 }

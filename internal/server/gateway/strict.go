@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 // The generated routes ignore whatever part of a request they have no use for: the query of a route that has
@@ -36,10 +38,16 @@ type input struct {
 
 type inputKey struct{}
 
-func trackInput(next http.Handler) http.Handler {
+func trackInput(next *runtime.ServeMux) http.Handler {
+	var bodies bodyReader
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(r.Body)
+		body, release, err := bodies.read(r)
+		if errors.Is(err, intake.ErrCrowded) {
+			refuseCrowded(next, w, r)
+			return
+		}
 		if err == nil {
+			defer release()
 			r.Form, err = url.ParseQuery(r.URL.RawQuery)
 		}
 		if err != nil {
@@ -95,8 +103,7 @@ func (j *strictJSON) NewDecoder(r io.Reader) runtime.Decoder {
 		if len(body) == 0 {
 			return io.EOF
 		}
-		// This overcounts, but a commit of 10,000 files has about a quarter as many.
-		if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > codec.MaxParts {
+		if partsOf(body) > codec.MaxParts {
 			return fmt.Errorf("the body has over %d fields and items; send them in several requests", codec.MaxParts)
 		}
 		if !json.Valid(body) {

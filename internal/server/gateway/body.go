@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/server/intake"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A bodyReader has a large body wait for room twice: before it is read, and before it is decoded.
+// With one budget for both, the bodies that were read could leave no room to decode any.
+type bodyReader struct{ arriving, decoded intake.Budget }
+
+// read returns the body, and a function to call when the request has been served.
+func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err error) {
+	body, err = io.ReadAll(io.LimitReader(r.Body, intake.SmallBytes))
+	if err != nil || len(body) < intake.SmallBytes {
+		return body, func() {}, err
+	}
+	size := maxBodyBytes
+	if r.ContentLength > 0 {
+		size = int(min(r.ContentLength, maxBodyBytes))
+	}
+	caller := callerOf(r)
+	arrived, err := b.arriving.Take(r.Context(), caller, size, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer arrived()
+	if body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), r.Body)); err != nil {
+		return nil, nil, err
+	}
+	release, err = b.decoded.Take(r.Context(), caller, len(body), partsOf(body))
+	return body, release, err
+}
+
+// partsOf overcounts, but a commit of 10,000 files has about a quarter of the limit.
+func partsOf(body []byte) int {
+	return bytes.Count(body, []byte(",")) + bytes.Count(body, []byte("{"))
+}
+
+// callerOf names the credential or, if the cluster has none, the client or its host.
+func callerOf(r *http.Request) uint64 {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return cmp.Or(access.CallerOf(r.Context()).Owner, xxhash.Sum64String(cmp.Or(r.Header.Get(tampv1.ClientHeader), host)))
+}
+
+func refuseCrowded(mux *runtime.ServeMux, w http.ResponseWriter, r *http.Request) {
+	refusal := &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: intake.ErrCrowded.Error(), RetryAfterMs: 1000}
+	st, _ := status.New(codes.ResourceExhausted, refusal.Reason).WithDetails(refusal) // It fails only for the code OK.
+	_, marshaler := runtime.MarshalerForRequest(mux, r)
+	writeError(r.Context(), mux, marshaler, w, r, st.Err())
+}

@@ -1,0 +1,92 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+
+	"golang.org/x/net/http2"
+)
+
+func TestACallerThatFloodsWaitsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		var b Budget
+		ctx, cancel := context.WithCancel(t.Context())
+		admitted, refused := make(chan func(), 1000), make(chan error, 1000)
+		for range 1000 {
+			go func() {
+				if release, err := b.Take(ctx, 1, size, 0); err == nil {
+					admitted <- release
+				} else if errors.Is(err, ErrCrowded) {
+					refused <- err
+				}
+			}()
+		}
+		synctest.Wait()
+		const half, waiting = BudgetBytes / 2 / (2 * size), maxWaitingBytes / size
+		if len(admitted) != half || len(refused) != 1000-half-waiting {
+			t.Fatalf("%d were admitted and %d refused", len(admitted), len(refused))
+		}
+		release, err := b.Take(ctx, 2, 16<<20, 1<<19)
+		if err != nil {
+			t.Fatal(err)
+		}
+		release()
+		(<-admitted)()
+		if synctest.Wait(); len(admitted) != half {
+			t.Errorf("%d hold room after one left", len(admitted))
+		}
+		cancel()
+		synctest.Wait()
+		for len(admitted) > 0 {
+			(<-admitted)()
+		}
+		if b.total != 0 || len(b.callers)+len(b.turns) != 0 {
+			t.Errorf("%d bytes and %d callers remain", b.total, len(b.callers))
+		}
+	})
+}
+
+type recording struct {
+	net.Conn
+	from io.Reader
+}
+
+func (r recording) Read(p []byte) (int, error) { return r.from.Read(p) }
+
+func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
+	arrivals := &Arrivals{Limit: 1000, Log: slog.New(slog.DiscardHandler)}
+	open := func(messageBytes int) (Arrival, error) {
+		sent := bytes.NewBufferString(http2.ClientPreface)
+		frames := http2.NewFramer(sent, nil)
+		for range 500 {
+			_ = frames.WritePing(false, [8]byte{})
+		}
+		_ = frames.WriteData(1, false, make([]byte, messageHeaderBytes+messageBytes))
+		pipe, _ := net.Pipe()
+		a := Arrival{arrivals.Watch(recording{pipe, iotest.OneByteReader(sent)}).(*conn)}
+		a.change(+1, 0)
+		_, err := io.ReadAll(a.conn)
+		return a, err
+	}
+	served, _ := open(900)
+	served.Taken(900)
+	hog, err := open(800)
+	if err != nil || arrivals.total.Load() != 805 {
+		t.Fatalf("%d bytes are counted: %v", arrivals.total.Load(), err)
+	}
+	modest, err := open(300)
+	if err != nil || !hog.conn.closed || served.conn.closed {
+		t.Errorf("the wrong connection was closed: %v", err)
+	}
+	if modest.change(-1, 0); arrivals.total.Load() != 0 {
+		t.Errorf("%d bytes are counted with no request open", arrivals.total.Load())
+	}
+}

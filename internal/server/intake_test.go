@@ -1,0 +1,95 @@
+package server_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/server/intake"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestNoRequestIsDecodedBeforeItsCallerIsAdmitted(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1, client.InitOptions{})
+	conn := s.dial(0, withTLS(s.tls))
+	for _, method := range tampv1.Tamp_ServiceDesc.Methods {
+		for _, name := range []string{"nobody", "stranger"} {
+			err := conn.Invoke(s.as(name), "/tamp.v1.Tamp/"+method.MethodName, codec.Encoded{0xff}, &tampv1.Verdict{}, grpc.ForceCodecV2(codec.Codec{}))
+			if code := status.Code(err); code != codes.Unauthenticated && code != codes.Unavailable {
+				t.Errorf("%s as %s: %v", method.MethodName, name, err)
+			}
+		}
+	}
+}
+
+func TestRequestsThatAreNeverFinishedCostTheirConnection(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	config := s.tls.Clone()
+	config.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", s.addresses[0], config)
+	check(t, err)
+	defer conn.Close()
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	check(t, err)
+	frames := http2.NewFramer(conn, nil)
+	check(t, frames.WriteSettings())
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for _, h := range [][2]string{
+		{":method", "POST"}, {":scheme", "https"}, {":path", tampv1.Tamp_Renew_FullMethodName}, {":authority", "n1"},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + s.secrets["reader"]},
+	} {
+		check(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true}))
+	}
+	// Each call announces 8 MiB, and sends half.
+	piece := make([]byte, 16<<10)
+	piece[2] = 0x80
+	for id, sent := uint32(1), 0; err == nil; id += 2 {
+		if sent > intake.BudgetBytes*3/2 {
+			t.Fatalf("the node holds %d MiB of unfinished requests", sent>>20)
+		}
+		err = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})
+		for i := 0; i < 256 && err == nil; i++ {
+			err, sent = frames.WriteData(id, false, piece), sent+len(piece)
+		}
+	}
+	_, err = s.root.GetTable(t.Context(), "t")
+	check(t, err)
+}
+
+func TestAnOpenHTTPCallOfARevokedCredentialEndsWith401(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1, client.InitOptions{})
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addresses[0]+"/v1/poll",
+		strings.NewReader(`{"formats": ["none"], "worker": "w", "wait_ms": 60000}`))
+	check(t, err)
+	req.Header = http.Header{"Authorization": {"Bearer " + s.secrets["worker"]}, "Content-Type": {"application/json"}}
+	go func() {
+		n := tampv1.NewTampClient(s.dial(0, withTLS(s.tls)))
+		for t.Context().Err() == nil {
+			if node, _ := n.Status(s.as("root"), &tampv1.StatusRequest{Detail: true}); len(node.GetDetail().GetWorkers()) > 0 {
+				_ = s.root.RevokeCredential(t.Context(), "worker")
+				return
+			}
+		}
+	}()
+	resp, err := (&http.Transport{TLSClientConfig: s.tls.Clone(), DisableKeepAlives: true}).RoundTrip(req)
+	check(t, err)
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusUnauthorized {
+		t.Errorf("it ended with %d", resp.StatusCode)
+	}
+}
