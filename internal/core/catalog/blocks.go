@@ -150,6 +150,7 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lea
 		return &c.spending, nil
 	}
 	c.verdicts.record(token.Counter, lateVerdict, c.timeMs)
+	c.waste.add(b.owner, 1)
 	c.spend(b)
 	if t != nil || c.forgotten(token.Table) {
 		c.suspects.Insert(token.Table)
@@ -184,6 +185,7 @@ func (c *Catalog) spend(b *block) {
 // closeBlock ends a block, and with it the tokens that are still unspent.
 func (c *Catalog) closeBlock(b *block) {
 	if b.unspent > 0 {
+		c.waste.add(b.owner, int(b.unspent))
 		for counter := range c.unspentOf(b) {
 			c.verdicts.record(counter, lateVerdict, c.timeMs)
 		}

@@ -73,6 +73,8 @@ type Catalog struct {
 	backups  backups
 	stamps   *wire.Stamps // Replaced, never changed.
 
+	waste waste
+
 	// The rest is derived.
 	gauges         gauges
 	digests        digests
@@ -170,7 +172,8 @@ func (c *Catalog) HasDeadline() bool {
 	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
 	// Deleting resumes after a cold start's pause, or once a new checkpoint shows that replicas agree again.
 	deletingResumes := c.AfterColdStart() || len(c.Diverged()) > 0
-	return tokensExpire || garbageWaits || deletingResumes || c.spent.Len() > 0
+	verdictsWait := len(c.verdicts.full) > restingVerdictPages
+	return tokensExpire || garbageWaits || verdictsWait || deletingResumes || c.spent.Len() > 0
 }
 
 // Incarnation returns the current incarnation.

@@ -104,6 +104,9 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 		c.suspects.Insert(l.table.table)
 	}
 	c.verdicts.record(l.counter, v, c.timeMs)
+	if v.end() != endCommitted && l.job == nil {
+		c.waste.add(l.owner, 1)
+	}
 	if l.block != nil {
 		c.spend(l.block)
 		return

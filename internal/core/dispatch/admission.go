@@ -23,6 +23,8 @@ const (
 	// Tokens of blocks can become leases without admission, so they are bounded too. A writer that gets no block
 	// goes through BeginIngest.
 	maxUnspentTokens = 200_000
+	// Tokens that committed nothing leave 16 bytes each for the verdict memory.
+	maxWastedTokens = 1_000_000
 	// About 4 GiB, and twice what 20,000 jobs/s leave within the default delete delay.
 	maxGarbageFiles = 250_000_000
 
@@ -82,6 +84,7 @@ func (d *Dispatcher) overShare(table string, owner uint64) string {
 // tooManyUnspent says why a credential may have no block of this many tokens, or "".
 func (d *Dispatcher) tooManyUnspent(count uint32, owner uint64) string {
 	unspent, ofOwner := d.catalog.UnspentTokens(owner)
+	unspent, ofOwner = unspent+d.asked.all, ofOwner+d.asked.byOwner[owner]
 	leases, _, leasesOfOwner := d.catalog.ClientLeases(0, owner)
 	free := min(maxUnspentTokens, maxClientLeases/2-leases) - unspent - int(count)
 	if free < 0 || (owner != 0 && ofOwner+leasesOfOwner > free) {
@@ -90,14 +93,50 @@ func (d *Dispatcher) tooManyUnspent(count uint32, owner uint64) string {
 	return ""
 }
 
-// Admit returns the refusal of a command that asks for a lease that it cannot have now, or nil.
+// Wasteful says why an owner is past its share of the verdicts of tokens that committed nothing, or "".
+func (d *Dispatcher) Wasteful(owner uint64) string {
+	if all, ofOwner := d.catalog.WastedTokens(owner); ofOwner > 0 && ofOwner >= maxWastedTokens-all {
+		return fmt.Sprintf("this client or its credential has lately ended %d pins and tokens without a commit, of the shard's %d, which is its limit", ofOwner, all)
+	}
+	return ""
+}
+
+// tooMuchWaste says why an owner may have no block, or "". The total counts too, since a writer can do without blocks.
+func (d *Dispatcher) tooMuchWaste(owner uint64) string {
+	if all, _ := d.catalog.WastedTokens(owner); all >= maxWastedTokens {
+		return fmt.Sprintf("%d pins and tokens have lately ended without a commit, which leaves no room for a block", all)
+	}
+	return d.Wasteful(owner)
+}
+
+// askedTokens counts the tokens of blocks that are admitted and not yet applied. One entry can carry thousands of blocks.
+type askedTokens struct {
+	all     int
+	byOwner map[uint64]int
+}
+
+func (a *askedTokens) count(cmd *wire.Command, sign int) {
+	tokens := sign * int(cmd.GetTakeBlock().GetCount())
+	if tokens == 0 {
+		return
+	}
+	if a.byOwner == nil {
+		a.byOwner = map[uint64]int{}
+	}
+	a.all += tokens
+	if a.byOwner[cmd.GetOwner()] += tokens; a.byOwner[cmd.GetOwner()] == 0 {
+		delete(a.byOwner, cmd.GetOwner())
+	}
+}
+
+// Admit returns the refusal of a command that asks for a lease that it cannot have now, or nil. Settle must follow one that it admits.
 func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	var reason string
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Pin:
 		reason = cmp.Or(d.busy(backlog >= maxEntriesForGrant), d.overShare(op.Pin.GetTable(), cmd.GetOwner()))
 	case *wire.Command_TakeBlock:
-		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()))
+		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()), d.tooMuchWaste(cmd.GetOwner()))
 	case *wire.Command_BeginIngest:
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.overShare(op.BeginIngest.GetTable(), cmd.GetOwner()))
 		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil {
@@ -105,6 +144,7 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 		}
 	}
 	if reason == "" {
+		d.asked.count(cmd, +1)
 		return nil
 	}
 	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s", reason)

@@ -55,6 +55,7 @@ type Dispatcher struct {
 type plans struct {
 	leading     bool
 	loggedAgeMs int64
+	asked       askedTokens
 
 	tables     map[catalog.TableID]*table
 	formats    []*format // By name.
@@ -224,6 +225,7 @@ func (d *Dispatcher) TakeDecisions() []*wire.Command {
 
 // Settle ends the tentative reservation of a command that was applied, refused or lost.
 func (d *Dispatcher) Settle(cmd *wire.Command) {
+	d.asked.count(cmd, -1)
 	if step := cmd.GetMergeStep(); step != nil && d.tables[catalog.TableID(step.GetTable())] != nil {
 		d.unreserve(d.tables[catalog.TableID(step.GetTable())], catalog.Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[catalog.Position](step.GetPositions()))
 	}

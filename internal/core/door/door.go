@@ -64,6 +64,9 @@ type Door struct {
 	shedding  bool
 	shortage  *wire.Shortage
 
+	pollBytes   int
+	pollBytesOf map[uint64]int // By owner.
+
 	workers     map[string]*worker
 	forgotAt    time.Duration
 	commitTimes histogram.Durations
@@ -100,6 +103,7 @@ type Session struct {
 // New returns a member's door. Its boot number must be random and not 0.
 func New(member, boot uint64, shards uint32, env Env) *Door {
 	d := &Door{CrowdedAt: crowdCommands, member: member, boot: boot, env: env, workers: map[string]*worker{}, epochs: make([]uint64, shards)}
+	d.pollBytesOf = map[uint64]int{}
 	for shard := range shards {
 		d.links = append(d.links, &link{shard: shard, requests: newLeaseRequests()})
 	}

@@ -14,6 +14,13 @@ const (
 	defaultWait = 30 * time.Second
 	// Long enough for a failure to be logged, and for every door to hear of the retry.
 	leaveJobsFor = 200 * time.Millisecond
+
+	// The memory of all waiting polls. An owner may have as much as remains free.
+	maxPollBytes = 512 << 20
+	// What a poll takes beside its text, and what each of its formats does.
+	waiterBytes, formatBytes = 640, 16
+	// A session's kinds of slots are searched one by one.
+	maxKindsOfSlots = 256
 )
 
 // A waiter is a parked poll: a list entry, with no thread and no timer.
@@ -26,6 +33,7 @@ type waiter struct {
 	deadline time.Duration
 	claim    *op // The claim that it waits for, if it is not idle.
 	freed    *op // The last claim that it stopped waiting for.
+	bytes    int
 	done     bool
 	granted  *tampv1.Token
 }
@@ -36,6 +44,7 @@ type slots struct {
 	honoursCuts bool
 	tables      string // The prefix of their pool, if they are in one.
 	waiters     []*waiter
+	open        int // Its unfinished waiters, with those that wait for a claim.
 }
 
 func (d *Door) park(s *Session, call Call) {
@@ -49,17 +58,41 @@ func (d *Door) park(s *Session, call Call) {
 	i := slices.IndexFunc(s.idle, func(group *slots) bool {
 		return slices.Equal(group.formats, formats) && group.honoursCuts == cuts && group.tables == tables
 	})
+	bytes := waiterBytes + claim.GetPoll().SizeVT() + formatBytes*len(formats)
+	if refusal := d.refusePoll(s, bytes, i < 0); refusal != nil {
+		refusal.Refusal.RetryAfterMs = 1000
+		d.answer(s, call.ID, refusal)
+		return
+	}
 	if i < 0 {
 		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, honoursCuts: cuts, tables: tables})
 	}
-	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait}
+	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait, bytes: bytes}
 	w.worker = d.workerOf(s, claim.GetPoll())
 	w.slots.waiters = append(w.slots.waiters, w)
 	s.polls = append(s.polls, w)
-	d.waiting++
+	d.countWaiter(w, +1)
 	if s.polling == nil {
 		s.polling = d.polling.PushFront(s)
 	}
+}
+
+func (d *Door) refusePoll(s *Session, bytes int, newKind bool) *wire.Outcome {
+	const throttled = tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
+	switch {
+	case d.pollBytesOf[s.owner]+bytes > maxPollBytes-d.pollBytes:
+		return wire.Refuse(throttled, "the polls of this client or its credential take %d MiB at this node, which is its limit", d.pollBytesOf[s.owner]>>20)
+	case newKind && len(s.idle) >= maxKindsOfSlots:
+		return wire.Refuse(throttled, "this session's polls have %d different sets of formats and tables, which is the limit; open another", maxKindsOfSlots)
+	}
+	return nil
+}
+
+func (d *Door) countWaiter(w *waiter, sign int) {
+	d.waiting += sign
+	w.slots.open += sign
+	d.pollBytes += sign * w.bytes
+	addCount(d.pollBytesOf, w.session.owner, sign*w.bytes)
 }
 
 func (d *Door) stopPolling(s *Session) {
@@ -73,7 +106,7 @@ func (d *Door) stopPolling(s *Session) {
 func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 	if !w.done {
 		w.done, w.granted = true, outcome.GetLease().GetToken()
-		d.waiting--
+		d.countWaiter(w, -1)
 		w.worker.idle--
 		if w.granted != nil {
 			w.worker.jobs++
@@ -220,6 +253,7 @@ func (d *Door) expirePolls() {
 		if len(s.polls) == 0 {
 			d.stopPolling(s)
 		}
+		s.idle = slices.DeleteFunc(s.idle, func(group *slots) bool { return group.open == 0 })
 		for _, group := range s.idle {
 			group.waiters = slices.DeleteFunc(group.waiters, finished)
 		}

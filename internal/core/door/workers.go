@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ const (
 	forgetWorkerAfter = 10 * time.Second
 	// Further workers are served, but are missing from status.
 	maxWorkers = 4096
+	// The largest are left out of a list that would pass this, since members must accept each other's status.
+	maxListedBytes = 2 << 20
 )
 
 // A worker is what the door has seen of one worker process. Only status uses it.
@@ -71,6 +74,15 @@ func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
 			SilentMs: uint64((now - w.heardAt).Milliseconds()),
 		})
 	}
-	slices.SortFunc(detail.GetWorkers(), func(a, b *tampv1.Worker) int { return strings.Compare(a.GetName(), b.GetName()) })
+	byName := func(a, b *tampv1.Worker) int { return strings.Compare(a.GetName(), b.GetName()) }
+	if detail.SizeVT() > maxListedBytes {
+		slices.SortFunc(detail.GetWorkers(), func(a, b *tampv1.Worker) int { return cmp.Or(a.SizeVT()-b.SizeVT(), byName(a, b)) })
+		bytes := 0
+		detail.Workers = slices.DeleteFunc(detail.GetWorkers(), func(w *tampv1.Worker) bool {
+			bytes += w.SizeVT()
+			return bytes > maxListedBytes
+		})
+	}
+	slices.SortFunc(detail.GetWorkers(), byName)
 	return detail
 }

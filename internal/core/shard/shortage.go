@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
@@ -46,6 +47,11 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 			return refusal
 		}
 	}
+	if cmd.AsksForLease() {
+		if refusal := l.refuseWaste(cmd.GetOwner()); refusal != nil {
+			return refusal
+		}
+	}
 	return l.dispatcher.Admit(cmd, l.backlog())
 }
 
@@ -62,6 +68,21 @@ func (l *leader) refuseGrowth(table string) *wire.Outcome {
 		reason += fmt.Sprintf(", and table %q is among the largest, with %d files", table, files)
 	}
 	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s: merge or drop files, or give the coordinators more", reason)
+	refusal.Refusal.RetryAfterMs = shortageRetryMs
+	return refusal
+}
+
+// refuseWaste stops whoever fills memory with verdicts, as early as the largest tables are stopped.
+func (l *leader) refuseWaste(owner uint64) *wire.Outcome {
+	short := l.shortage(math.MaxUint64)
+	if short == "" {
+		return nil
+	}
+	wasteful := l.dispatcher.Wasteful(owner)
+	if wasteful == "" {
+		return nil
+	}
+	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s, and %s", short, wasteful)
 	refusal.Refusal.RetryAfterMs = shortageRetryMs
 	return refusal
 }
