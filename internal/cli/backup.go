@@ -37,6 +37,8 @@ type vaultFlags struct {
 type backups struct {
 	*backup.Vault
 	cluster *tampv1.Genesis
+	// caller is set if they were found through a secured cluster.
+	caller *tampv1.Credential
 }
 
 func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (backups, error) {
@@ -53,13 +55,16 @@ func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (backups, er
 
 // openBeside opens the backups in a cluster's store: its own, unless the flags name another bucket or root.
 func (f vaultFlags) openBeside(node *tampv1.NodeStatus) (backups, error) {
+	if err := needWholeCluster(node); err != nil {
+		return backups{}, err
+	}
 	options, err := storeOptions(node)
 	if err != nil {
 		return backups{}, err
 	}
 	settings := proto.CloneOf(node.GetSettings())
 	proto.Merge(settings, &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Region: f.StoreRegion, Bucket: f.Bucket}})
-	var found backups
+	found := backups{caller: node.GetCaller()}
 	if settings.Root == node.Settings.Root && settings.Store.Bucket == node.Settings.Store.Bucket {
 		found.cluster = node.GetGenesis()
 	}
@@ -269,6 +274,9 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer vault.Close()
+	if err := needAdmin(vault.caller); err != nil {
+		return err
+	}
 	infos, err := vault.List(ctx)
 	if err != nil {
 		return err

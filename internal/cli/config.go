@@ -67,6 +67,9 @@ type configShowCmd struct {
 
 func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(_ context.Context, conn *connection) error {
+		if err := needWholeCluster(conn.node); err != nil {
+			return err
+		}
 		return printSettings(out, conn.node.Settings, c.JSON)
 	})
 }

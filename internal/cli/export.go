@@ -98,6 +98,9 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 		return err
 	}
 	defer vault.Close()
+	if err := needAdmin(vault.caller); err != nil && !c.Unpaused {
+		return err
+	}
 	in, err := vault.find(ctx, c.Backup)
 	if err != nil {
 		return err

@@ -67,6 +67,9 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer vault.Close()
+		if err := needAdmin(vault.caller); err != nil {
+			return err
+		}
 		r := &tableRestore{conn: conn, vault: vault, name: cmp.Or(c.As, c.Table)}
 		if err := r.find(ctx, c.Backup); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)

@@ -3,10 +3,12 @@ package server_test
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -16,7 +18,9 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/intake"
+	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -92,4 +96,28 @@ func TestAnOpenHTTPCallOfARevokedCredentialEndsWith401(t *testing.T) {
 	if resp.StatusCode != http.StatusUnauthorized {
 		t.Errorf("it ended with %d", resp.StatusCode)
 	}
+}
+
+func TestASessionThatNeverReadsIsGivenNoJob(t *testing.T) {
+	t.Parallel()
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	expect(t, n, 200, "", "POST", "/v1/tables", `{"name": "t", "format": "f", "policy": {"fan_in": 2}}`)
+	for range 2 {
+		lease, err := n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"})
+		check(t, err)
+		_, err = n.Commit(t.Context(), &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: lease.Prefix + "0", Bytes: 1, Rows: 1}}}}})
+		check(t, err)
+	}
+	session, err := n.Session(t.Context())
+	check(t, err)
+	request := &tampv1.SessionRequest{Session: 1, Calls: []*tampv1.Call{{Id: 1, Request: &tampv1.Call_Poll{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}}}}
+	for tries := 0; tries < 1000 && err == nil; tries++ {
+		check(t, session.Send(request))
+		request.Calls = nil
+		time.Sleep(20 * time.Millisecond)
+		if node, _ := n.Status(t.Context(), &tampv1.StatusRequest{}); len(node.GetShards()) > 0 && node.Shards[0].RunningJobs > 0 {
+			err = errors.New("a session that has read nothing holds a job")
+		}
+	}
+	known.Bug(t, err)
 }

@@ -91,3 +91,16 @@ func TestATeamsWorkerLearnsOfNewMembers(t *testing.T) {
 		t.Errorf("it was given %v: %v", list, err)
 	}
 }
+
+func TestATeamNeitherReadsNorRestoresBackups(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1, client.InitOptions{})
+	s.createLimited("team", tampv1.Role_ROLE_ADMIN, "ours/")
+	_, err := s.client("team", s.addresses...).CreateTable(t.Context(), &tampv1.TableSpec{Name: "ours/t", Format: "f", Restoring: "restore x"})
+	if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+		t.Errorf("beginning a restore gives %v", err)
+	}
+	if code, _ := s.browse("team", "GET", "/v1/tables/ours%2Ft/files?backup=latest"); code != 403 {
+		t.Errorf("listing from a backup gives %d", code)
+	}
+}

@@ -48,3 +48,13 @@ func FuzzNoMoreIsDecodedThanWasCounted(f *testing.F) {
 		}
 	})
 }
+
+func TestASessionKeepsNothingOfARequestOfManyFiles(t *testing.T) {
+	var r Request
+	if err := (Server{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(commitOf(30_000, &tampv1.File{}))}, &r); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Each(func(*tampv1.Call, int) error { return nil }); err != nil || cap(r.decoder.pointers) > 0 {
+		t.Errorf("it keeps %d files: %v", cap(r.decoder.pointers), err)
+	}
+}

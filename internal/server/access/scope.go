@@ -32,10 +32,18 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return nil // It names no table.
 	case *tampv1.RenewRequest, *tampv1.CommitRequest, *tampv1.ReleaseRequest, *tampv1.DeclineRequest:
 		return nil // These reach only the caller's own leases.
-	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.ListFilesRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest,
+	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest,
 		*tampv1.AlterTableRequest, *tampv1.DropTableRequest, *tampv1.CancelJobRequest, *tampv1.SubmitJobRequest:
 		return c.refuseTable(r.(interface{ GetTable() string }).GetTable())
+	case *tampv1.ListFilesRequest:
+		if r.Backup != "" {
+			return c.refuseScope("reading a backup needs one that has no such limit")
+		}
+		return c.refuseTable(r.Table)
 	case *tampv1.CreateTableRequest:
+		if r.GetSpec().GetRestoring() != "" {
+			return c.refuseScope("restoring a table needs one that has no such limit")
+		}
 		return c.refuseTable(r.GetSpec().GetName())
 	case *tampv1.StatusRequest, *tampv1.OverviewRequest, *tampv1.ListUnneededRequest:
 		// Their handlers leave out what is of other tables.

@@ -53,7 +53,11 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 	if req.History {
 		own.History = s.watch.history.Own()
 	}
-	overview.Confine(own, access.CallerOf(ctx).Tables)
+	caller := access.CallerOf(ctx)
+	if caller.Name != "" {
+		own.Caller = &tampv1.Credential{Name: caller.Name, Role: caller.Role, Tables: caller.Tables}
+	}
+	overview.Confine(own, caller.Tables)
 	return own, nil
 }
 

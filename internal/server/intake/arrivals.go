@@ -58,7 +58,7 @@ func (a *Arrivals) shed() {
 	worst.forget()
 	a.mu.Unlock()
 	a.Log.Warn("closing a connection whose requests hold too much memory", "client", worst.Conn.RemoteAddr(), "bytes", held)
-	go worst.Conn.Close() // TLS may wait for the client.
+	go func() { _ = worst.Conn.Close() }() // TLS may wait for the client.
 }
 
 type conn struct {

@@ -16,8 +16,8 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		return
 	}
 	node.History = nil
-	for _, shard := range node.Shards {
-		shard.ReadyFormats = nil
+	for _, shard := range slices.Concat(node.Shards, node.Moving) {
+		shard.ReadyFormats, shard.Ready = nil, nil
 		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure, &shard.StoreTrouble} {
 			if *text != "" {
 				*text = withheld

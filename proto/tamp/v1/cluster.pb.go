@@ -1239,6 +1239,8 @@ type NodeStatus struct {
 	Genesis *Genesis `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// This member's id, or 0 before init.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The name, role and tables of the credential that asked, if the cluster is secured.
+	Caller *Credential `protobuf:"bytes,230,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Unless current_settings was asked for, they may be behind, and are unset while this node knows none. Unset never means that there is no store.
 	Settings *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The shards of which this node holds a replica.
@@ -1338,6 +1340,13 @@ func (x *NodeStatus) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetCaller() *Credential {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetSettings() *Settings {
@@ -2300,7 +2309,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2417,11 +2426,12 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc2\t\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf0\t\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
+	"\x06caller\x18\xe6\x01 \x01(\v2\x13.tamp.v1.CredentialR\x06caller\x12-\n" +
 	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.tamp.v1.ShardStatusR\x06shards\x12\x14\n" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12\x1a\n" +
@@ -2580,10 +2590,11 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*ClusterStatus)(nil),  // 16: tamp.v1.ClusterStatus
 	(*MemberStatus)(nil),   // 17: tamp.v1.MemberStatus
 	(*Member)(nil),         // 18: tamp.v1.Member
-	(*History)(nil),        // 19: tamp.v1.History
-	(*BalancerStatus)(nil), // 20: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 21: tamp.v1.Placement
-	(*Table)(nil),          // 22: tamp.v1.Table
+	(*Credential)(nil),     // 19: tamp.v1.Credential
+	(*History)(nil),        // 20: tamp.v1.History
+	(*BalancerStatus)(nil), // 21: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 22: tamp.v1.Placement
+	(*Table)(nil),          // 23: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2594,39 +2605,40 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	7,  // 5: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
 	8,  // 6: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
 	5,  // 7: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	3,  // 8: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	6,  // 9: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	19, // 10: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	11, // 11: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 12: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	20, // 13: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	21, // 14: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 15: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	13, // 16: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	22, // 17: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 18: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 19: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 20: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 21: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	22, // 22: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 23: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 24: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 25: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 26: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	21, // 27: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 28: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 29: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 30: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	22, // 31: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	19, // 32: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	14, // 33: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	20, // 34: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	9,  // 35: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 8: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 9: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	6,  // 10: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	20, // 11: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	11, // 12: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 13: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	21, // 14: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	22, // 15: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 16: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	13, // 17: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	23, // 18: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 19: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 20: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 21: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 22: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	23, // 23: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 24: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 25: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 26: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 27: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	22, // 28: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 29: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 30: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 31: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	23, // 32: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	20, // 33: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 34: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	21, // 35: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	9,  // 36: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2634,6 +2646,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	if File_proto_tamp_v1_cluster_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_balancer_proto_init()
 	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
