@@ -228,6 +228,7 @@ class Nodes:
                 connection.sock.settimeout(patience)
             connection.request(method, path, payload, headers)
             response = connection.getresponse()
+            framed = response.chunked or response.length is not None
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
@@ -240,7 +241,14 @@ class Nodes:
                 idle.append(connection)
             else:
                 connection.close()
-        return _decode(response.status, text)
+        messages = _decode(response.status, text)
+        # Any other answer is one JSON value, which shows its own end.
+        if not framed and "result" in messages[0]:
+            raise Error(
+                f"{address} sent a listing with neither a length nor chunks, so it may be cut short. "
+                "Have the proxy speak HTTP/1.1 on both sides"
+            )
+        return messages
 
     def _connection(self, address: str) -> http.client.HTTPConnection:
         with self._lock:
