@@ -11,3 +11,5 @@
 **Cost.** pandas reads such a column as `Int64`, and not as floats.
 
 **Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, cases `added-ids`, `null-ids` and `whole-prices`.
+
+**Still open.** pandas rounds an integer inside a struct or a list once any row beside it is null. Its metadata cannot help: `object` changes nothing, and it rejects `Int64` and an Arrow type's name there.

@@ -471,6 +471,10 @@ def check(folder: Path) -> int:
             with contextlib.suppress(Exception, pl.exceptions.PanicException):
                 want |= rows_of(reader, [path])
                 readable += 1
+        # pandas cannot convert such a list in any file, so the inputs that it read had none.
+        has_fixed_bytes = "element: fixed_size_binary" in str(pq.read_schema(outputs[0]).types)
+        if reader == "pandas" and readable < len(inputs) and has_fixed_bytes:
+            continue
         if not readable and not folder.name.startswith("unreadable"):
             continue
         got, compared = rows_of(reader, outputs), compared + (readable == len(inputs))
