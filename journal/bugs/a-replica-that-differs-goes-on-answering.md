@@ -8,6 +8,7 @@
 It still stores the log and votes, and serves again once it agrees.
 
 **What remains.** Digests are compared every 10 s and cover only part of the state, so a wrong replica can answer until then. Two that disagree, with no third, both serve.
+`TestKnownBugTheDigestMissesADifferenceInALeasesDeadline` shows one thing that the digest leaves out.
 
 **Cost.** Such a leader's shard waits until a sound follower has caught up.
 

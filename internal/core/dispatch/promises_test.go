@@ -164,6 +164,41 @@ func TestKnownBugATombstoneAboveAFullRunNeedsAWorkerThatCuts(t *testing.T) {
 	known.Bug(t, e.leftTombstone())
 }
 
+func TestKnownBugATombstoneAboveMoreLargeRunsThanAMergeTakesIsNotPurged(t *testing.T) {
+	const files, keyBytes = 100, 4000
+	e := newEngine(newRig(t, &tampv1.Policy{PurgeMs: 1000}, "t"))
+	for run := range widest(&tampv1.Policy{}) {
+		var list []*tampv1.File
+		for n := range files {
+			key := fmt.Appendf(nil, "%0*d", keyBytes, run*files+n)
+			list = append(list, &tampv1.File{Bytes: 1 << 30, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64)})
+		}
+		e.commitFiles(e.apply(beginIngest("t")), list, nil)
+	}
+	e.put([]int{3}, true)
+	e.pass(time.Minute)
+	e.finishAll()
+	known.Bug(t, e.leftTombstone())
+}
+
+func TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged(t *testing.T) {
+	r := newRig(t, nil)
+	r.cuts = true
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	req := &tampv1.ImportRequest{Table: "t", Id: r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()}
+	for n := range 16 {
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint("old/", n), Bytes: 1 << 30, Rows: 1}}})
+	}
+	r.apply(&wire.Command{Op: &wire.Command_Import{Import: req}})
+	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", MergingPaused: new(false)}}})
+	r.pass(24 * time.Hour)
+	var wrong error
+	if r.start() == nil {
+		wrong = fmt.Errorf("the cell rests with %d runs of one size", r.runs())
+	}
+	known.Bug(t, wrong)
+}
+
 func (e *engine) leftTombstone() error {
 	for _, run := range e.list() {
 		for _, f := range run.GetFiles() {
