@@ -3,6 +3,7 @@ package format
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/quarrystone/tamp/worker"
 )
@@ -14,30 +15,53 @@ type Budgeted interface {
 	Hold(bytes int64) error
 }
 
+const modestBytes = 4 << 20
+
 // A budget is the memory that one merge has reserved. It only grows, since a run with one large row may have more.
 type budget struct {
 	ctx  context.Context
 	task *worker.Task
+	// turn is shared by a worker's merges, and nil in a scan. A merge gives its reservation up while it waits for a larger one,
+	// though it keeps its buffers. So only the one that has the turn may hold more than modestBytes of those.
+	turn chan struct{}
 
 	mu sync.Mutex
-	// reading is for all the runs. The writer needs twice the largest of them, for a block and its compressed form.
-	reading, largest int64
-	release          func()
+	// base and large are for all the runs. The writer needs twice the largest of them, for a block and its compressed form.
+	base, large, largest int64
+	hasTurn              bool
+	release              func()
 }
 
 func (b *budget) grow(more, ofOneRun int64) (err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reading, b.largest = b.reading+more, max(b.largest, ofOneRun)
-	b.close()
-	b.release, err = b.task.ReserveMemory(b.ctx, b.reading+2*b.largest)
+	b.large, b.largest = b.large+more, max(b.largest, ofOneRun)
+	b.giveUp()
+	for b.large > modestBytes && b.turn != nil && !b.hasTurn {
+		select {
+		case b.turn <- struct{}{}:
+			b.hasTurn = true
+		case <-time.After(time.Second):
+			b.task.Progress()
+		case <-b.ctx.Done():
+			return b.ctx.Err()
+		}
+	}
+	b.release, err = b.task.ReserveMemory(b.ctx, b.base+b.large+2*b.largest)
 	return err
 }
 
-func (b *budget) close() {
+func (b *budget) giveUp() {
 	if b.release != nil {
 		b.release()
 		b.release = nil
+	}
+}
+
+func (b *budget) close() {
+	b.giveUp()
+	if b.hasTurn {
+		<-b.turn
 	}
 }
 

@@ -12,12 +12,13 @@ import (
 const rowsPerReport = 1024
 
 // Merger returns the means for a worker to do jobs of the format. It is a [worker.Cutter].
-func Merger(f Format) worker.Merger { return &merger{format: f} }
+func Merger(f Format) worker.Merger { return &merger{format: f, turn: make(chan struct{}, 1)} }
 
 type merger struct {
 	format Format
 	store  distance
 	sample merging.Sample
+	turn   chan struct{}
 }
 
 func (*merger) HonoursCuts() {}
@@ -35,7 +36,7 @@ func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	out.readsBack = r.sample.IsDue(rule)
 	m := &merge{
 		source: source{ctx: ctx, task: task, codec: out.codec, rule: out.ledger.Rule, distance: &r.store},
-		width:  r.store.widthFor(task.Job), ledger: out.ledger,
+		width:  r.store.widthFor(task.Job), ledger: out.ledger, turn: r.turn,
 	}
 	if err := m.run(task.Job.GetInputs(), out.addHashed); err != nil {
 		return worker.Result{}, err
@@ -54,6 +55,8 @@ type merge struct {
 	width int
 	// ledger is told of the rows that are dropped.
 	ledger *merging.Ledger
+	// turn is for its budget.
+	turn chan struct{}
 }
 
 // run passes to emit, in key order, each row that the table's merge rule keeps. runs are oldest first.
@@ -62,9 +65,9 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 		return nil
 	}
 	m.windowBytes = windowFor(len(runs))
-	m.budget = &budget{ctx: m.ctx, task: m.task}
+	m.budget = &budget{ctx: m.ctx, task: m.task, turn: m.turn, base: readingBytes(runs)}
 	defer m.budget.close()
-	if err := m.budget.grow(readingBytes(runs), 0); err != nil {
+	if err := m.budget.grow(0, 0); err != nil {
 		return err
 	}
 	// Among equal keys the first cursor comes first: the newest, which hides the rest, or in an

@@ -170,7 +170,8 @@ func TestAFreshExportAddsNoRunBesideThoseThatItWasMergedFrom(t *testing.T) {
 	r.expect("Imported 1 file", exportOf(nil, 1, 1, 5), "import", "-")
 	r.expect("would then count twice", exportOf(nil, 0, 0, 5, 2), "import", "-")
 	r.expect("3 files", "", "table", "show", "t")
-	r.expect("Imported 0 files", exportOf(nil, 1, 1), "import", "-")
+	r.expect("or come back", exportOf(nil, 1, 1), "import", "-")
+	r.expect("Imported 0 files", exportOf(nil, 1, 1, 5), "import", "-")
 }
 
 func TestAFreshExportDropsNoRowsThatEitherClusterWouldKeep(t *testing.T) {
@@ -180,7 +181,11 @@ func TestAFreshExportDropsNoRowsThatEitherClusterWouldKeep(t *testing.T) {
 	}
 	r.expect("Imported 1 file", exportOf(days(1), 1), "import", "-")
 	r.expect("drops windows after 1d, and the manifest keeps them for 30d", exportOf(days(30), 1), "import", "-")
-	r.expect("the manifest keeps them for ever", exportOf(nil, 1, 1), "import", "-")
+	r.expect("the manifest keeps them for ever", exportOf(nil, 1), "import", "-")
+	longWindows, paused := days(1), days(1)
+	longWindows.WindowSeconds, paused.Paused = 86400, true
+	r.expect("the manifest keeps them for 2d", exportOf(longWindows, 1), "import", "-")
+	r.expect("the manifest keeps them for ever", exportOf(paused, 1), "import", "-")
 	// The cluster's own moves of the cutoff may get in the way.
 	_, _ = r.run("", "table", "retain", "t", "off")
 	r.expect("off", "", "table", "retain", "t", "off")
@@ -216,5 +221,12 @@ func TestALargeRunIsRestoredInPiecesThatEachFitACommit(t *testing.T) {
 	}
 	if !slices.Equal(files, want) {
 		t.Errorf("the pieces have %d files of %d, or in another order", len(files), len(want))
+	}
+}
+
+func TestADigestDoesNotVouchForACopyWhoseTypesAreUnknown(t *testing.T) {
+	old := &tampv1.File{ColumnDigest: new(uint64(1)), Checksum: new(uint32(1))}
+	if doubtAbout(&tampv1.TableSpec{Format: "parquet", FormatOptions: `{"sort_by":["id"]}`}, old, &tampv1.File{Checksum: new(uint32(2))}) == "" {
+		t.Error("a copy with other bytes was taken without --yes")
 	}
 }

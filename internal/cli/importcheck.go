@@ -39,6 +39,11 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelInspections)
 	for i, t := range tables {
+		if t.id != 0 && len(t.fresh) > 0 {
+			if t.spec, err = withStoredColumns(checking, conn, store, t.spec); err != nil {
+				return cmp.Or(group.Wait(), err)
+			}
+		}
 		inspectors[i] = newInspector(store, t.spec)
 		for _, run := range t.fresh {
 			for _, f := range run.Decode().GetFiles() {

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"sort"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -33,31 +31,28 @@ func eachLiveRun(ctx context.Context, conn *connection, table string, visit func
 	})
 }
 
-// madeByTamp reports whether a cluster, with whatever root, gave a file its path.
-func madeByTamp(f *tampv1.File) bool {
-	_, issued := rules.ParsePath(path.Dir(path.Dir(path.Dir(f.Path))), f.Path)
-	return issued
-}
-
-// addsToExport reports whether the manifest is an export with new runs of its cluster's own, which may stand for older ones.
-func (t *importing) addsToExport() bool {
-	return t.Framed && slices.ContainsFunc(t.fresh, func(run manifest.Run) bool {
-		return slices.ContainsFunc(run.Decode().GetFiles(), madeByTamp)
-	})
+// checkRetention refuses a table that would drop windows which the manifest's would keep.
+func (t *importing) checkRetention() error {
+	span := func(r *tampv1.Retention) uint64 { return r.GetSeconds() + r.GetWindowSeconds() }
+	has, wants := t.retention, t.Retention
+	var keeps string
+	switch {
+	case has == nil || has.Paused:
+	case wants == nil && t.Whole || wants.GetPaused():
+		keeps = "for ever"
+	case span(wants) > span(has):
+		keeps = fmt.Sprint("for ", period(span(wants)))
+	}
+	if keeps == "" {
+		return nil
+	}
+	return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, period(span(has)), keeps)
 }
 
 // checkFit is for a table that exists. It may have been filled from an earlier export of the same table.
 func (t *importing) checkFit(ctx context.Context, conn *connection) error {
-	adds := t.addsToExport()
-	if has, wants := t.retention.GetSeconds(), t.Retention.GetSeconds(); has != 0 && (wants > has || wants == 0 && adds) {
-		keeps := "for ever"
-		if wants != 0 {
-			keeps = fmt.Sprint("for ", period(wants))
-		}
-		return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, period(has), keeps)
-	}
-	if !adds {
-		return nil
+	if err := t.checkRetention(); err != nil || !t.Whole {
+		return err
 	}
 	// Merges here only lessen a cell's rows. So one with more than its runs that are already imported has others, which the export no longer names.
 	spare := map[catalog.Cell]int64{}
@@ -69,12 +64,20 @@ func (t *importing) checkFit(ctx context.Context, conn *connection) error {
 	}
 	return eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		expired := t.Retention != nil && run.Window < t.Retention.Cutoff
-		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 || expired {
+		// A table that has been written to takes no new run, so a manifest that adds none is all that meets its own files.
+		if expired || len(t.fresh) == 0 && slices.ContainsFunc(run.Files, conn.isOwn) {
 			return nil
 		}
-		return fmt.Errorf("table %q has rows in partition %q and window %d that this export does not name. They may have been merged or replaced since an earlier export, "+
-			"and would then count twice: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
+		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 {
+			return nil
+		}
+		return fmt.Errorf("table %q has rows in partition %q and window %d that this export does not name. They may have been merged or removed since an earlier export, "+
+			"and would then count twice or come back: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
 	})
+}
+
+func (c *connection) isOwn(f *tampv1.File) bool {
+	return strings.HasPrefix(f.Path, c.node.GetSettings().GetRoot()+"/")
 }
 
 func rowsIn(run *tampv1.Run) (rows int64) {
@@ -89,11 +92,15 @@ func (f prefixFlags) checkNewest(ctx context.Context, conn *connection, t *impor
 	if len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil
 	}
-	firstName, root := t.fresh[0].Decode().Files[0].Path, conn.node.GetSettings().GetRoot()+"/"
+	firstName := map[catalog.Cell]string{}
+	for _, encoded := range slices.Backward(t.fresh) {
+		run := encoded.Decode()
+		firstName[cellOf(run)] = run.Files[0].Path
+	}
 	rivals := map[catalog.Cell][]*tampv1.File{}
 	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		for _, file := range run.Files {
-			if !f.NewestByName || strings.HasPrefix(file.Path, root) || compareNames(file.Path, firstName) > 0 {
+			if !f.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cellOf(run)]) > 0 {
 				rivals[cellOf(run)] = append(rivals[cellOf(run)], file)
 			}
 		}

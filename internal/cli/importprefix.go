@@ -52,7 +52,11 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 		return nil, err
 	}
 
-	inspector, runs := newInspector(store, table.Spec), make([]*tampv1.Run, len(objects))
+	spec, err := withStoredColumns(ctx, conn, store, table.Spec)
+	if err != nil {
+		return nil, err
+	}
+	inspector, runs := newInspector(store, spec), make([]*tampv1.Run, len(objects))
 	bar := newProgressBar(out.stderr, "read", len(objects))
 	defer bar.end()
 	group, reading := errgroup.WithContext(ctx)
@@ -77,7 +81,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 			return nil, err
 		}
 	}
-	w := manifest.NewWriter(to)
+	w := manifest.NewFolderWriter(to)
 	_ = w.Table(&tampv1.Table{Spec: table.Spec}, nil) // Finish returns the first error.
 	for _, run := range runs {
 		_ = w.Run(f.Table, run)

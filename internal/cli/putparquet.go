@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -97,6 +99,9 @@ func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.Tabl
 // withStoredColumns returns a copy of a table's spec. If the table has files and declares no columns, as after an
 // unchecked import, it takes them from the files. The first put's columns would otherwise stand for all of them.
 func withStoredColumns(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec) (*tampv1.TableSpec, error) {
+	if spec.Format != parquet.Name {
+		return proto.CloneOf(spec), nil
+	}
 	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli/verify"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -178,8 +179,11 @@ func rewrite(ctx context.Context, task *worker.Task, number int, old *tampv1.Fil
 // doubtAbout says why a copy that has passed checkCopy could still hold other rows, or nothing if it cannot.
 func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
 	_, notBuiltIn := formatOf(spec)
+	// A digest says nothing of types, so in Parquet it shows little unless the table declares them.
+	declared, err := columns.Parse(spec.FormatOptions)
+	typed := spec.Format != parquet.Name || err == nil && len(declared.Columns) > 0
 	switch {
-	case notBuiltIn == nil && (old.Digest != nil || old.ColumnDigest != nil):
+	case notBuiltIn == nil && typed && (old.Digest != nil || old.ColumnDigest != nil):
 		return ""
 	case old.Checksum == nil:
 		return "the old file has no digest that can be checked here, and no checksum"

@@ -7,3 +7,5 @@
 **Fix.** It is set only on a table that no operator has altered, and the import says so otherwise. A table that would drop windows sooner than the manifest's is refused. A repeat after an interruption now sets it too.
 
 **Test.** `TestAFreshExportDropsNoRowsThatEitherClusterWouldKeep`.
+
+**A second try.** A model then tested the fix on the real programs. A longer `--window-length`, or a retention that was turned off with no new run, still passed. Both are compared now, and so is a pause.

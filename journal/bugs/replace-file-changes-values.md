@@ -7,3 +7,5 @@
 **Fix.** The copy gets the check that an imported file gets.
 
 **Test.** `cmd/tamp/testdata/replace-parquet-file.txtar`.
+
+**A second try.** A model then tested the fix on the real programs. A table that declares no columns, as after `--no-check-store`, gave nothing to compare with. There a digest no longer vouches for a copy (`TestADigestDoesNotVouchForACopyWhoseTypesAreUnknown`). An import into such a table had the same gap, and now takes the columns of its files first.

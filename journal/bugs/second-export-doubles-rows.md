@@ -9,3 +9,5 @@
 **Test.** `TestAFreshExportAddsNoRunBesideThoseThatItWasMergedFrom`.
 
 **Not chosen.** Comparing paths fails once the importing cluster has merged. Applying the rule to every manifest would refuse a second folder, or an engine that sends only what is new.
+
+**A second try.** A model then tested the fix on the real programs. An export with no new run passed, so rows that the old cluster had erased stayed. The first fix told an export from a folder's manifest by the look of its new paths. A folder's manifest now says what it is, and every export is compared.

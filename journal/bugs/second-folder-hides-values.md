@@ -7,3 +7,5 @@
 **Fix.** They are compared with the table's files too. With `--newest-by-name`, only files whose names sort earlier may be hidden.
 
 **Test.** `cmd/tamp/testdata/import.txtar`.
+
+**A second try.** A model then tested the fix on the real programs. It refused a folder with two partitions that had each gained a file, since names were compared with the first new one of the whole table. They are now compared within a cell.

@@ -8,4 +8,6 @@
 
 **Test.** `TestAMergeOfLargeRowsStaysWithinItsWorkersMemory`.
 
-**Left.** A job that waits for more still holds what it has. Pebble's reader, which takes its newer layouts, asks only after it has taken a block's first buffer.
+**A second try.** A model then tested the fix on the real programs. Twelve jobs at once took 960 MiB under a limit of 400, since each kept its buffers while it waited for more. Now only one merge at a time may hold over 4 MiB of large blocks (`TestOneMergeAtATimeHoldsLargeBlocks`), so such merges no longer run side by side in one worker. Waiting for the difference alone could deadlock behind a larger job in the queue.
+
+**Left.** Pebble's reader, which takes its newer layouts, asks only after it has taken a block's first buffer, and by the stored size.

@@ -37,7 +37,9 @@ type Line struct {
 	Sequence  *v1.Sequence  `protobuf:"bytes,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Retention *v1.Retention `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Ends each line of an export: the CRC32C, in hex, of all lines so far, without their checks and line ends.
-	Check         string `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
+	Check string `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
+	// Goes with a begin. The runs are those of one folder, and not all that their table has.
+	Folder        bool `protobuf:"varint,11,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Line) GetCheck() string {
 		return x.Check
 	}
 	return ""
+}
+
+func (x *Line) GetFolder() bool {
+	if x != nil {
+		return x.Folder
+	}
+	return false
 }
 
 // A key's field says how it is spelled, because many words are also valid base64.
@@ -339,7 +348,7 @@ var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xc6\x02\n" +
+	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xde\x02\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -351,7 +360,8 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\bsequence\x18\b \x01(\v2\x11.tamp.v1.SequenceR\bsequence\x120\n" +
 	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x14\n" +
 	"\x05check\x18\n" +
-	" \x01(\tR\x05check\"\xd3\x03\n" +
+	" \x01(\tR\x05check\x12\x16\n" +
+	"\x06folder\x18\v \x01(\bR\x06folder\"\xd3\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +

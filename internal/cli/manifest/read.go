@@ -40,8 +40,8 @@ type Table struct {
 	Spec      *tampv1.TableSpec
 	Retention *tampv1.Retention
 	Sequences []*tampv1.Sequence
-	// Framed is set if the table stands between a begin and an end, as in an export.
-	Framed bool
+	// Whole is set if the manifest is an export, and so has all the runs that the table had.
+	Whole bool
 	// The first that names the table.
 	Line int
 	// In the manifest's order.
@@ -70,7 +70,8 @@ type reader struct {
 	root   string
 	number int
 	// The line of a begin that has no end yet, or 0.
-	begun int
+	begun  int
+	folder bool
 	// checked is set between a begin and its end, if their lines must have the right checks.
 	checked, edited bool
 	check           runningCheck
@@ -191,7 +192,7 @@ func (r *reader) add(line *Line) error {
 	case r.begun != 0:
 		return r.cutShort()
 	default:
-		r.begun = r.number
+		r.begun, r.folder = r.number, line.GetFolder()
 	}
 	return nil
 }
@@ -219,7 +220,7 @@ func (r *reader) table(name string) (*Table, error) {
 		if err := rules.CheckTableName(name); err != nil {
 			return nil, err
 		}
-		t = &Table{Name: name, Line: r.number, Framed: r.begun != 0}
+		t = &Table{Name: name, Line: r.number, Whole: r.begun != 0 && !r.folder}
 		r.byName[name], r.tables = t, append(r.tables, t)
 	}
 	return t, nil

@@ -25,12 +25,17 @@ type Writer struct {
 	err     error
 }
 
-// NewWriter begins a manifest. Read refuses it unless Finish ends it.
-func NewWriter(to io.Writer) *Writer {
+// NewWriter begins a manifest of whole tables. Read refuses it unless Finish ends it.
+func NewWriter(to io.Writer) *Writer { return newWriter(to, false) }
+
+// NewFolderWriter is NewWriter for the files of one folder.
+func NewFolderWriter(to io.Writer) *Writer { return newWriter(to, true) }
+
+func newWriter(to io.Writer, folder bool) *Writer {
 	w := &Writer{out: bufio.NewWriterSize(to, 64<<10)}
 	w.encoder = json.NewEncoder(&w.line)
 	w.encoder.SetEscapeHTML(false)
-	w.err = w.write(&Line{Begin: version})
+	w.err = w.write(&Line{Begin: version, Folder: folder})
 	return w
 }
 

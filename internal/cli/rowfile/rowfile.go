@@ -130,7 +130,7 @@ func fillStandard(row *Row, record []field) error {
 		if f.null() {
 			continue
 		}
-		if name == "key" && f.notString && f.text[0] == '{' {
+		if name == "key" && f.notString && strings.HasPrefix(f.text, `{"0":`) {
 			return errors.New(`the key is an object, as if the file had one object for each column; give one for each row, as pandas does with orient="records"`)
 		}
 		text := f.text

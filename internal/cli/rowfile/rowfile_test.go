@@ -57,6 +57,7 @@ var accepted = []struct {
 	{name: "a list in the second column", input: "\tid\n\talice\n", options: Options{KeyField: "id", Delete: true}, want: "-alice"},
 	{name: "a first cell's spaces", input: "key, value\n a, 1\na, 2\n, \n", want: " a=1 a=2"},
 	{name: "an indented file", input: "  key, value\n  a, 1\n", want: "a=1"},
+	{name: "an object for a key", input: `{"key":{"host":"a"},"value":"v"}`, want: `{"host":"a"}=v`},
 	{name: "named value", input: `{"id":1,"n":2,"m":3}`, options: Options{KeyField: "id", ValueField: "m"}, want: "1=3"},
 }
 
