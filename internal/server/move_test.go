@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
@@ -161,17 +162,38 @@ func TestNoWriteSlipsBetweenTheCheckOfAMoveAndTheMove(t *testing.T) {
 		defer mu.Unlock()
 		during = writes
 	}
+	moveDuring := func(writes ...func()) error {
+		schedule(writes...)
+		defer schedule() // It also orders what they wrote before what follows.
+		return m.move()
+	}
 
-	schedule(func() { missed = m.write(writer, m.old) })
-	if err := m.move(); missed != nil || err == nil || !strings.Contains(err.Error(), "lacks files") {
+	if err := moveDuring(func() { missed = m.write(writer, m.old) }); missed != nil || err == nil || !strings.Contains(err.Error(), "lacks files") {
 		t.Fatalf("a write to the old store during the check got %v, and the move %v", missed, err)
 	}
 	_, err := writer.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{All: true}})
 	check(t, errors.Join(err, m.write(writer, m.old, m.new))) // The refused move has left no fence.
 
-	schedule(func() { copied = m.write(writer, m.old, m.new) }, func() { fenced = m.write(writer, m.old) })
-	if err := m.move(); err != nil || copied != nil || !client.IsVerdict(fenced, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+	err = moveDuring(func() { copied = m.write(writer, m.old, m.new) }, func() { fenced = m.write(writer, m.old) })
+	if err != nil || copied != nil || !client.IsVerdict(fenced, tampv1.VerdictKind_VERDICT_KIND_LATE) {
 		t.Fatalf("writes during the first and the last check got %v and %v, and the move %v", copied, fenced, err)
 	}
 	check(t, m.write(m.client(), m.new))
+}
+
+func TestAFenceThatWasLeftBehindIsLowered(t *testing.T) {
+	t.Parallel()
+	// The cluster starts as one is left whose node died in the middle of a move.
+	m := &moving{T: t, node: servertest.Start(t, 1, 2, 1, &tampv1.Settings{StoreFence: 1})[0]}
+	c := m.client()
+	_, err := c.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
+	check(t, err)
+	late := 0
+	for err = m.write(c); client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && late < 600; err = m.write(c) {
+		late++
+		time.Sleep(200 * time.Millisecond)
+	}
+	if err != nil || late == 0 {
+		t.Fatalf("after %d late results, a write got %v", late, err)
+	}
 }

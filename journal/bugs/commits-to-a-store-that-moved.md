@@ -20,4 +20,4 @@ that fence still stands. Shard 0's leader lowers a fence that was left behind. T
 **Cost.** One request to the store for each such client. Results with files are late for the moment of a move's last look, or for about 20 s if its node dies then.
 
 **Tests.** `TestAWriterWithItsOwnStoreCommitsOnlyToTheClusters`, `TestAWorkerWithItsOwnStoreCommitsOnlyToTheClusters`, `TestNoWriteSlipsBetweenTheCheckOfAMoveAndTheMove`,
-`TestAMoveHoldsOnlyWhileItsFenceStands`, `TestABlockOfAMovedStoreBeginsNoIngestInTheOldOne`, and Python's `test_a_filesystem_that_leads_to_another_store_commits_nothing`.
+`TestAMoveHoldsOnlyWhileItsFenceStands`, `TestAFenceThatWasLeftBehindIsLowered`, `TestABlockOfAMovedStoreBeginsNoIngestInTheOldOne`, and Python's `test_a_filesystem_that_leads_to_another_store_commits_nothing`.

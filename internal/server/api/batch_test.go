@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -12,12 +13,15 @@ import (
 
 func TestABatchCarriesOutOnlyWhatItsAnswerHasRoomFor(t *testing.T) {
 	n := oneNode(t)
-	wide := &tampv1.TableSpec{Name: "wide", Format: "f", FormatOptions: strings.Repeat("x", 60<<10)}
-	must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: wide}))(t)
+	const tables = 10 // One table may have only so many requests waiting.
+	for i := range tables {
+		wide := &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "f", FormatOptions: strings.Repeat("x", 60<<10)}
+		must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: wide}))(t)
+	}
 	first := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"}))(t).Token
 	var calls []*tampv1.Call
-	for range 1000 {
-		calls = append(calls, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "wide"}}})
+	for i := range 1000 {
+		calls = append(calls, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: fmt.Sprint(i % tables)}}})
 	}
 	calls = append(calls, &tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: first}}})
 	answers := must(n.Batch(t.Context(), &tampv1.BatchRequest{Calls: calls}, grpc.MaxCallRecvMsgSize(32<<20)))(t).Answers
