@@ -73,10 +73,7 @@ func judgeReserves(gauges []gauge, files uint64) *reserves {
 
 // keepReserves measures until the node stops.
 func (n *Node) keepReserves(m *member) {
-	memoryLimit := n.cfg.MemoryBytes
-	if memoryLimit == 0 {
-		memoryLimit = heap.Limit()
-	}
+	memoryLimit := n.MemoryBytes()
 	var collectedAt, warnedAt time.Time
 	ticker := time.NewTicker(measureEvery)
 	defer ticker.Stop()
@@ -120,4 +117,12 @@ func (m *member) files() (files uint64) {
 		files += h.view.Load().status.Files
 	}
 	return files
+}
+
+// MemoryBytes returns the memory that the node plans for.
+func (n *Node) MemoryBytes() uint64 {
+	if n.cfg.MemoryBytes != 0 {
+		return n.cfg.MemoryBytes
+	}
+	return heap.Limit()
 }

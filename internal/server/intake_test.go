@@ -17,8 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/intake"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -120,4 +122,22 @@ func TestASessionThatNeverReadsIsGivenNoJob(t *testing.T) {
 		}
 	}
 	known.Bug(t, err)
+}
+
+func TestAClientThatOpensCallsWithoutEndIsTheOneRefused(t *testing.T) {
+	n := servertest.Run(t, server.Config{Node: node.Config{MemoryBytes: 1}})
+	flooder, other := servertest.Dial(t, n.Address), servertest.Dial(t, n.Address)
+	genesis := &tampv1.Genesis{ClusterId: 1, Shards: 1, Replicas: 1, Members: []*tampv1.Member{{Id: 1, Name: "n1", Address: n.Address}}}
+	_, err := other.Init(t.Context(), &tampv1.InitRequest{Genesis: genesis, Id: 1})
+	check(t, err)
+	for opened := 0; status.Code(err) != codes.ResourceExhausted; opened++ {
+		if opened > 4096 {
+			t.Fatalf("a node with the least memory has %d sessions of one client", opened)
+		}
+		_, err = flooder.Session(t.Context())
+		check(t, err)
+		_, err = flooder.Status(t.Context(), &tampv1.StatusRequest{})
+	}
+	_, err = other.Status(t.Context(), &tampv1.StatusRequest{})
+	check(t, err)
 }

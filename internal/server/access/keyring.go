@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,6 +27,8 @@ const (
 	// A caller that needs a read is sent elsewhere after this long.
 	callerPatience = time.Second
 	finishEvery    = time.Second
+	// Past this many callers with unknown secrets that wait for a read, the next are sent elsewhere at once.
+	maxStrangers = 2048
 	// maxListAge is the longest that a node which is cut off can miss a revocation. It outlasts any ordinary election.
 	maxListAge = 10 * time.Second
 )
@@ -54,10 +57,11 @@ type Source interface {
 
 // Keyring is a node's copy of the credentials, so that a check costs a hash and no round trip.
 type Keyring struct {
-	root   digest
-	source Source
-	log    *slog.Logger
-	hurry  chan struct{}
+	root      digest
+	source    Source
+	log       *slog.Logger
+	hurry     chan struct{}
+	strangers atomic.Int64
 
 	mu      sync.Mutex
 	stamp   uint64
@@ -261,6 +265,12 @@ func (v view) fresh() bool { return !v.confirmed.over() && time.Since(v.confirme
 func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, error) {
 	asked := time.Now()
 	v := k.view(sum)
+	if v.holder == nil {
+		defer k.strangers.Add(-1)
+		if k.strangers.Add(1) > maxStrangers {
+			return v, errUnconfirmed
+		}
+	}
 	if v.holder == nil || needsFresh && !v.fresh() && !v.holder.over() {
 		select {
 		case k.hurry <- struct{}{}:

@@ -218,3 +218,19 @@ func TestASuspendedCredentialWaitsAndIsNotRefused(t *testing.T) {
 		enter("a", admins, nil)
 	})
 }
+
+func TestOnlySoManyStrangersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeyring(&Secrets{}, &cluster{}, slog.New(slog.DiscardHandler))
+		answered := make(chan error, 3000)
+		for range cap(answered) {
+			go func() {
+				_, _, err := k.admit(t.Context(), []string{"Bearer b"}, admins)
+				answered <- err
+			}()
+		}
+		if synctest.Wait(); cap(answered)-len(answered) != maxStrangers {
+			t.Errorf("%d wait", cap(answered)-len(answered))
+		}
+	})
+}

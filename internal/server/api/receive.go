@@ -19,6 +19,7 @@ const smallSessionBytes = 64 << 10
 // Register serves every call as a stream, which is the same on the wire. gRPC decodes a plain call's request before any
 // interceptor sees the call, but a stream's only when the handler asks. So no check comes after the decoding.
 func (s *Service) Register(server grpc.ServiceRegistrar) {
+	calls := intake.NewCalls(s.node.MemoryBytes())
 	desc := tampv1.Tamp_ServiceDesc
 	desc.Methods, desc.Streams = nil, slices.Clone(desc.Streams)
 	for _, method := range tampv1.Tamp_ServiceDesc.Methods {
@@ -36,7 +37,12 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 	for i := range desc.Streams {
 		handler := desc.Streams[i].Handler
 		desc.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
-			r := &receiver{ServerStream: stream, budget: &s.decoded, arrival: intake.ArrivalOf(stream.Context())}
+			owner := ownerOf(stream.Context())
+			if err := calls.Open(owner); err != nil {
+				return throttled(err)
+			}
+			defer calls.Close(owner)
+			r := &receiver{ServerStream: stream, owner: owner, budget: &s.decoded, arrival: intake.ArrivalOf(stream.Context())}
 			r.request.Admit = r.admit
 			return handler(service, r)
 		}
@@ -47,6 +53,7 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 // A receiver decodes a stream's request only when there is room for it, and holds that until the next, or the stream's end.
 type receiver struct {
 	grpc.ServerStream
+	owner   uint64
 	budget  *intake.Budget
 	arrival intake.Arrival
 	request codec.Weighed
@@ -76,10 +83,14 @@ func (r *receiver) admit(bytes, parts int) bool {
 	defer r.arrival.Taken(bytes)
 	if bytes > r.request.FreeBytes {
 		var err error
-		r.release, err = r.budget.Take(r.Context(), ownerOf(r.Context()), bytes, parts)
+		r.release, err = r.budget.Take(r.Context(), r.owner, bytes, parts)
 		if r.refusal = statusOfFault(err); errors.Is(err, intake.ErrCrowded) {
-			r.refusal = statusOfRefusal(&tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: err.Error(), RetryAfterMs: 1000})
+			r.refusal = throttled(err)
 		}
 	}
 	return r.refusal == nil
+}
+
+func throttled(err error) error {
+	return statusOfRefusal(&tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: err.Error(), RetryAfterMs: 1000})
 }
