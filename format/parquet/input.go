@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	footer "github.com/parquet-go/parquet-go/format"
 
@@ -24,6 +25,8 @@ type input struct {
 	// groups leaves out those that have no rows.
 	groups []footer.RowGroup
 	rows   int64
+	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
+	isOlderOutput bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
 	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.
@@ -39,7 +42,7 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 	if err != nil {
 		return nil, err
 	}
-	in := &input{schema: like, data: data, size: size}
+	in := &input{schema: like, data: data, size: size, isOlderOutput: strings.HasPrefix(metadata.CreatedBy, olderCreatedBy)}
 	// Ordered categories are part of a schema, and are not in the footer.
 	if like == nil || !like.isOf(metadata) || slices.ContainsFunc(like.leaves, (*node).hasOrderedCategories) {
 		if in.schema, err = newSchema(metadata.Schema, metadata.KeyValues); err != nil {

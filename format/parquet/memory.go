@@ -67,6 +67,9 @@ func (p *pass) survey(in *input) (n need, err error) {
 				in.densestRow = max(in.densestRow, cost.DensestValue*batchBytes/passBytes)
 			}
 		}
+		if in.isOlderOutput {
+			c.plan.Inputs.Distrust(c.leaf.isRawBytes())
+		}
 		c.plan.Inputs.EndFile()
 		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
 		if slices.Contains(p.keys, c) {

@@ -17,7 +17,9 @@ import (
 
 const (
 	// createdBy is in the form that parquet-java must be able to parse, or it ignores the statistics of texts.
-	createdBy = "tamp version 1.0.0 (build columns)"
+	createdBy = "tamp version 1.1.0 (build columns)"
+	// Merges of this version introduced encodings and Bloom filters that their inputs did not have.
+	olderCreatedBy = "tamp version 1.0.0"
 	// A row group's bytes are known only once all its columns are written, so it is planned by an estimate, and files
 	// end between groups. With this many groups to a file, a file is within an eighth of its target if that is right.
 	groupsPerFile = 4

@@ -13,7 +13,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Strict is [Format] with readers that also refuse a file that pyarrow or polars cannot read, though its bytes are sound.
+// Strict is [Format] with readers that also refuse a file that other programs cannot read rightly, though its bytes are sound.
 var Strict format.Format = strictFormat{}
 
 type strictFormat struct{ parquetFormat }
@@ -33,7 +33,7 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err := in.checkNames(); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
-	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes} {
+	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes, (*pass).checkFilters} {
 		if err := check(&pass{ctx: context.Background()}, in); err != nil {
 			return nil, fmt.Errorf(`%w. Its rows are whole, and "tamp table merge" rewrites it once its cell has another run`, err)
 		}
@@ -127,9 +127,7 @@ func (p *pass) checkWeights(in *input) error {
 			if !l.mayExceed(sizes.readableWeight, leaf, cost.Dictionary) {
 				continue
 			}
-			alone := *in
-			alone.groups, alone.rows = in.groups[group:group+1], in.groups[group].NumRows
-			if err := p.checkWeight(&alone, leaf, l); err != nil {
+			if err := p.checkWeight(in.onlyGroup(group), leaf, l); err != nil {
 				return err
 			}
 		}
@@ -162,4 +160,41 @@ func (p *pass) checkWeight(in *input, leaf *node, l load) error {
 		}
 	}
 	return nil
+}
+
+func (n *node) isRawBytes() bool {
+	return n.stored.HasTexts() && n.logical == nil && n.Type.V != footer.Int96
+}
+
+// checkFilters fails if an older merge's Bloom filter covers a value that DuckDB seeks by other bytes than are stored.
+func (p *pass) checkFilters(in *input) error {
+	unprintable := func(b byte) bool { return b < ' ' || b > '~' || b == '\\' || b == '\'' || b == '"' }
+	for _, leaf := range in.leaves {
+		if !in.isOlderOutput || leaf.isNested() || !leaf.isRawBytes() && leaf.stored.Order != column.Floating {
+			continue
+		}
+		for group := range in.groups {
+			if in.chunk(group, leaf).BloomFilterOffset == 0 {
+				continue
+			}
+			hidden := false
+			err := p.visit(in.onlyGroup(group), leaf, func(v *column.Vector) {
+				hidden = hidden || slices.ContainsFunc(v.Numbers, leaf.stored.HasOtherBits) ||
+					slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return slices.ContainsFunc(t.Data, unprintable) })
+			})
+			if err == nil && hidden {
+				err = fmt.Errorf("the Bloom filter of its column %q hides some rows from DuckDB", leaf.path)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (in *input) onlyGroup(group int) *input {
+	alone := *in
+	alone.groups, alone.rows = in.groups[group:group+1], in.groups[group].NumRows
+	return &alone
 }

@@ -6,9 +6,9 @@
 
 **Cause.** The writer introduced deltas wherever they were smaller, and spread any one input's encoding.
 
-**Fix.** An encoding other than plain and dictionary, and Brotli or LZ4, is written only if every input has it.
+**Fix.** An encoding other than plain and dictionary, and Brotli or LZ4, is written only if every input has it. An older merge's output counts as not having it.
 
-**Cost.** Rising integers and times take more bytes. Pages of plain numbers are shorter, so that a seek fetches no more than before.
+**Cost.** Rising integers and times take more bytes: 1.6 million rows of metrics merged to 6.76 MB, against 3.85 MB before. Pages of plain numbers are shorter, so that a seek fetches no more than before.
 
 **Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, which also compares the encodings.
 

@@ -22,8 +22,8 @@ func (w *Writer) hasFilter() bool {
 // unfilterable stands for the hash of a value that a reader may seek by other bits. A true hash of 0 only costs a filter.
 const unfilterable = 0
 
-// hasOtherBits reports whether a float is a NaN or -0.
-func (l *Leaf) hasOtherBits(number uint64) bool {
+// HasOtherBits reports whether a float is a NaN or -0.
+func (l *Leaf) HasOtherBits(number uint64) bool {
 	value := l.Float(number)
 	return math.IsNaN(value) || value == 0 && math.Signbit(value)
 }
@@ -32,7 +32,7 @@ func (l *Leaf) hasOtherBits(number uint64) bool {
 func (l *Leaf) appendHashes(hashes, numbers []uint64) []uint64 {
 	for _, number := range numbers {
 		switch {
-		case l.Order == Floating && l.hasOtherBits(number):
+		case l.Order == Floating && l.HasOtherBits(number):
 			hashes = append(hashes, unfilterable)
 		case l.Width == 4:
 			hashes = append(hashes, xxhash.Sum64Uint32(uint32(number)))

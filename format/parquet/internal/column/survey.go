@@ -98,6 +98,12 @@ func (u *Usage) Survey(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaDat
 	return cost, nil
 }
 
+// Distrust keeps a Writer from following the unusual encodings of the file being surveyed, and maybe its Bloom filters.
+func (u *Usage) Distrust(filters bool) {
+	u.inFile &^= 1<<firstCodecBit - 1
+	u.chunks += int64(One(filters))
+}
+
 // EndFile follows the survey of a file's chunks, also if it lacks the column.
 func (u *Usage) EndFile() { u.inFile, u.notInAll = 0, u.notInAll|^u.inFile }
 
