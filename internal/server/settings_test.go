@@ -69,3 +69,14 @@ func TestARecoveringMemberDoesNotGiveTheSettingsOfInit(t *testing.T) {
 		t.Errorf("it gave a lease of %d", got)
 	}
 }
+
+func TestTheSettingsCanBeReadWithoutShardZero(t *testing.T) {
+	t.Parallel()
+	nodes := servertest.Start(t, 2, 2, 1, nil)
+	_, err := connectTo(t, client.Config{}, nodes...).Configure(t.Context(), &tampv1.Settings{LeaseMs: 7000})
+	check(t, err)
+	nodes[0].Stop()
+	if got := leaseThrough(t, nodes[1])(); got != 7000 {
+		t.Errorf("the other shard gave a lease of %d", got)
+	}
+}

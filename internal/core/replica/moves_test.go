@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -320,5 +322,31 @@ func TestAFormerHolderCannotUnseatTheRightfulOne(t *testing.T) {
 	former.crash()
 	if !w.progresses(time.Second) {
 		t.Errorf("two sound members commit nothing: %s", w.describe())
+	}
+}
+
+// The census has refused the old holder's disk for good, so two sound members are no majority until the third is back.
+func TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember(t *testing.T) {
+	w := running(t, 1, 3)
+	leader := w.leader()
+	old, third, to := w.nodes[leader.id%3], w.nodes[(leader.id+1)%3], w.addSpares(1)
+	old.pausedUntil = w.now + 4*time.Second
+	w.assign(old.id, to.id)
+	w.tellAll()
+	if !w.runUntil(3*time.Second, to.recovering) {
+		t.Fatalf("the new holder has begun no census: %s", w.describe())
+	}
+	third.crash()
+	w.run(5 * time.Second)
+	before := w.lineage(0).count
+	w.run(10 * time.Second)
+	var stuck error
+	if w.lineage(0).count == before {
+		stuck = errors.New("one member is down and no disk is lost, but nothing commits")
+	}
+	known.Bug(t, stuck)
+	third.start()
+	if !w.runUntil(5*time.Second, func() bool { return w.lineage(0).count > before }) {
+		t.Errorf("the third member's return has not helped: %s", w.describe())
 	}
 }
