@@ -4,8 +4,6 @@ package local
 
 import "syscall"
 
-const canHoldPorts = false
-
 // Nodes keep no sync marker here, so nothing is written to it.
 const memoryDir = "/tmp"
 

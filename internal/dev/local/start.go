@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/dev/port"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -99,11 +100,11 @@ func (c *Cluster) layOut() (err error) {
 }
 
 func (c *Cluster) addListener(name string, index int, args []string) (*Process, error) {
-	port := 0
+	number := 0
 	if c.config.FirstPort != 0 {
-		port = c.config.FirstPort + index
+		number = c.config.FirstPort + index
 	}
-	address, socket, err := holdPort(port)
+	address, socket, err := port.Hold(number)
 	if err != nil {
 		return nil, err
 	}

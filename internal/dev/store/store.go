@@ -26,6 +26,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/dev/port"
 	"github.com/quarrystone/tamp/internal/secret"
 )
 
@@ -65,6 +66,15 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	if cfg.AccessKey == "" || cfg.SecretKey == "" {
 		return errors.New("the store has no keys to check requests against: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if cfg.Listen == "127.0.0.1:0" {
+		// Held, the port cannot go to another process before versitygw binds it.
+		free, held, err := port.Hold(0)
+		if err != nil {
+			return fmt.Errorf("finding a free port: %w", err)
+		}
+		defer held.Close()
+		cfg.Listen = free
 	}
 	address, err := resolve(cfg.Listen, cfg.Insecure || cfg.CertFile != "")
 	if err != nil {

@@ -2,7 +2,6 @@ package storetest
 
 import (
 	"context"
-	"net"
 	"os"
 	"os/exec"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/quarrystone/tamp/internal/dev/port"
 	"github.com/quarrystone/tamp/internal/dev/store"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,12 +18,11 @@ import (
 // StartMinIO runs the minio program on PATH until the test ends, with the same keys and bucket as Start.
 func StartMinIO(t testing.TB) *Server {
 	t.Helper()
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	address, held, err := port.Hold(0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	address := probe.Addr().String()
-	_ = probe.Close()
+	defer held.Close()
 	s := &Server{Dir: t.TempDir(), Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
 	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, s.Dir)
 	s.cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey,

@@ -1,17 +1,19 @@
-package local
+// Package port keeps a port for a server that binds it later.
+package port
 
 import (
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime"
 	"syscall"
 )
 
-// holdPort binds a loopback port, a free one if port is 0, without listening on it. While the socket is open
+// Hold binds a loopback port, a free one if port is 0, without listening on it. While the socket is open
 // the kernel gives the port to nobody who asks for a free one, yet a child can listen on it, and
-// connections are refused whenever no child does, just as after a real crash.
-func holdPort(port int) (address string, socket *os.File, err error) {
+// connections are refused whenever no child does, just as after a real crash. The socket is nil on a system that cannot do that.
+func Hold(port int) (address string, socket *os.File, err error) {
 	syscall.ForkLock.RLock()
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -35,7 +37,8 @@ func holdPort(port int) (address string, socket *os.File, err error) {
 		return "", nil, errors.Join(fmt.Errorf("bind 127.0.0.1:%d: %w", port, err), socket.Close())
 	}
 	address = netip.AddrPortFrom(netip.AddrFrom4(loopback), uint16(bound.(*syscall.SockaddrInet4).Port)).String()
-	if !canHoldPorts {
+	// Linux lets a listener share a port with a socket that is only bound, if both set SO_REUSEADDR.
+	if runtime.GOOS != "linux" {
 		return address, nil, socket.Close()
 	}
 	return address, socket, nil
