@@ -9,7 +9,7 @@ An empty batch moved a sequence and not the version, so two listings of one vers
 **Cause.** Each way of listing copied the fields that it knew of. `ListParts` counted only runs, so a part of spans alone looked empty.
 
 **Fix.** `ListParts` counts spans as it does runs, and goes on only in a listing of the same kind and backup. A follower keeps the answer and replaces its runs.
-A snapshot has the sequences, and refuses `Since`. From level 2 every numbered commit raises the version.
+A snapshot has the sequences, and refuses `Since`. From level 2 every change of a sequence, by a commit or an import, raises the version.
 
 **Cost.** An empty numbered batch now wakes followers.
 

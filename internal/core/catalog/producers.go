@@ -166,6 +166,7 @@ func (c *Catalog) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raised
 			p := producer{sequence: s.GetLast()}
 			if c.AtLevel2() {
 				p.first, p.recent = string(s.GetFirst()), string(s.GetRecent())
+				c.raiseVersion(t)
 			}
 			t.setProducer(s.GetProducer(), p)
 			raised = true
