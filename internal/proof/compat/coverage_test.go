@@ -32,15 +32,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD", "tamp.wire.Identity.founding",
 	// A replica in the middle of a move serves nothing either. records_test.go freezes these, and the next two.
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
-	// These matter only above level 1.
-	"tamp.wire.Command.level", "tamp.wire.CatalogHeader.level",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
-	// Level 2 added these, and has no fixture yet.
-	"tamp.wire.Trouble.waits_since_ms",
-	"tamp.wire.Command.promise_delay", "tamp.wire.CatalogHeader.promise",
-	"tamp.wire.TableHeader.emptied", "tamp.wire.TableHeader.forgotten_written",
-	"tamp.wire.Command.extends",
 }
 
 // A new field or enum value of a stored message of our own fails here, until a fixture has it.

@@ -31,3 +31,10 @@ func (s *script) emptied(round string) {
 	}}}}}))
 	s.do(`level: 2 extends {table: %d revision: %d} alter_table {table: %q format_options: "wider"}`, id, s.Table(name).Revision(), name)
 }
+
+// promises leaves a delete delay that followers were told, and an earlier one that they may still rely on.
+func (s *script) promises() {
+	s.do(`promise_delay: true`)
+	s.do(`configure {settings {delete_delay_ms: %d}}`, s.Settings().GetDeleteDelayMs()-100)
+	s.do(`promise_delay: true`)
+}

@@ -93,6 +93,7 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.blocks(round)
 	s.parts(round)
 	s.emptied(round)
+	s.promises()
 	s.cluster(round)
 	if s.Shard() != 0 {
 		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)
