@@ -50,10 +50,6 @@ Now a member that is short of CPU while it leads nothing sends its clients elsew
 **Wrong guess.** A moved shard first stayed put for 30 s, whatever happened. After a few restarts in a row the members led 7, 16 and 1 shards, and status saw nothing to move.
 Now it is only kept from going back.
 
-## Still open: it moves too often beside a large heap
+## Beside a large heap
 
-In a run of 30 minutes at the design tier, under a steady load and with a heap of 12 GB, the balancer made 146 moves. That build drew the line at 8 ms, and today's 6 ms is unlikely to do better.
-The likely cause is Go's collector, which marked for 3 to 4 s in every 9. Two seconds of late ticks count as a shortage of CPU, so each member may look slow in turn. This was not traced.
-
-The remedy to try is to demand lateness in most of the last ten seconds, which a mark phase does not fill. It would notice a slow machine about 5 s later, and needs the runs above again.
-Until then, `tamp balancer pause` stops the moves.
+In a run of 30 minutes at the design tier, with a heap of 12 GB, the balancer made 146 moves. [The fix](bugs/balancer-flaps-beside-a-large-heap.md) has been tried on a model only.

@@ -17,6 +17,7 @@
 //   - An imbalance must last for a few seconds before anything moves.
 //   - A shard that was moved does not go back for a while, unless its new leader is short of CPU.
 //   - A member that is short of CPU loses weight quickly, and regains it slowly and only while it is clearly at ease.
+//     One that is often late for a few seconds, as under Go's collector, must be so for longer to count as short.
 //
 // journal/balancer.md has the measurements, and the designs that were set aside.
 package balance

@@ -40,6 +40,8 @@ type machine struct {
 	down, replaying, lagging bool
 	sheds                    bool
 	diskWait                 time.Duration
+	// In each of its cycles, Go's collector takes the processors for a time.
+	marksFor, markCycle time.Duration
 }
 
 func newCluster(members, shards int, seed uint64) *cluster {
@@ -120,6 +122,9 @@ func (c *cluster) run(d time.Duration) (moves int) {
 		for _, m := range c.machines {
 			_, commands := m.load()
 			late := min(max(commands/m.capacity-0.8, 0.002)*100, 24)
+			if m.marksFor > 0 && (c.now+time.Duration(m.id)*2900*time.Millisecond)%m.markCycle < m.marksFor {
+				late = max(late, 15)
+			}
 			if !m.down {
 				m.balancer.Tick(c.now + time.Duration(late*float64(time.Millisecond)))
 			}
@@ -227,6 +232,26 @@ func TestASlowMemberShedsLeadersAndGetsThemBackWhenItRecovers(t *testing.T) {
 	slow.capacity = 1e9
 	if c.run(6 * time.Minute); c.leads()[0] < 7 {
 		t.Errorf("after it recovered they lead %v", c.leads())
+	}
+}
+
+func TestTheMarkPhasesOfLargeHeapsMoveNoLeaders(t *testing.T) {
+	for _, cycle := range []time.Duration{9 * time.Second, 20 * time.Second, time.Minute} {
+		c := newCluster(3, 24, 1)
+		for _, m := range c.machines {
+			m.marksFor, m.markCycle = 4*time.Second, cycle+time.Duration(m.id)*100*time.Millisecond
+		}
+		c.run(10 * time.Minute) // The first phase of each cannot be told from a shortage, and weight returns slowly.
+		if moves := c.run(30 * time.Minute); moves != 0 {
+			t.Errorf("with cycles of %v, %d leaders moved under a steady load", cycle, moves)
+		}
+		for _, g := range c.groups {
+			g.rate = 10_000
+		}
+		c.machines[1].capacity = 100_000
+		if c.run(30 * time.Second); c.leads()[1] > 2 {
+			t.Errorf("with cycles of %v, the members lead %v after n2 became slow", cycle, c.leads())
+		}
 	}
 }
 

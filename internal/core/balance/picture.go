@@ -25,6 +25,9 @@ const (
 	strainedLate, strainedRatio = 6 * time.Millisecond, 2.0
 	easyLate, easyRatio         = 3 * time.Millisecond, 1.25
 	strainedPeriods             = 2
+	// Go's collector makes a member with a large heap late for up to 4 s at a time. So a member whose lateness has
+	// lately passed within lastingPeriods is short of CPU only once its strain lasts that long.
+	lastingPeriods, briefMemory = 8, 2 * time.Minute
 
 	// The weight is multiplied by weightDecay in each period of strain, and gains weightGain in each at ease.
 	// It falls to its floor in 10 s, and takes 4 minutes to come back.
@@ -46,6 +49,9 @@ type member struct {
 	fitSince time.Duration
 	// strained counts the periods in a row in which it has been short of CPU.
 	strained int
+	// lateFor counts those in which it has been late. If that passes soon, it is expected to until briefUntil.
+	lateFor    int
+	briefUntil time.Duration
 	// It is given no shard before then, since it was short of CPU.
 	restUntil time.Duration
 	// It was short of CPU even while it led nothing, and sends its clients elsewhere until then.
@@ -77,7 +83,9 @@ func newPicture(shards uint32) picture { return picture{shards: make([]shard, sh
 
 func (m *member) late() time.Duration { return time.Duration(m.load.GetLateUs()) * time.Microsecond }
 
-func (m *member) shortOfCPU() bool { return m.strained >= strainedPeriods }
+func (m *member) shortOfCPU() bool {
+	return m.strained >= lastingPeriods || m.strained >= strainedPeriods && m.heardAt >= m.briefUntil
+}
 
 const settling = "has only just become ready"
 
@@ -167,6 +175,15 @@ func (p *picture) weigh(now time.Duration, m *member) {
 		m.strained++
 	} else {
 		m.strained = 0
+	}
+	// The others may be late at the same time, so this leaves the ratio out.
+	if late >= strainedLate {
+		m.lateFor++
+	} else {
+		if m.lateFor >= strainedPeriods && m.lateFor < lastingPeriods {
+			m.briefUntil = now + briefMemory
+		}
+		m.lateFor = 0
 	}
 	switch leads := slices.ContainsFunc(p.shards, func(s shard) bool { return s.leader == m.id }); {
 	case m.shortOfCPU():
