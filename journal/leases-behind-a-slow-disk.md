@@ -28,7 +28,7 @@ For the first two we built each fix alone and both together, and ran them side b
 
 The first alone leaves the log behind for good, and the second leaves results to be multiplied, so we kept both (e8ca5a1, ea399db). With both, 12 clients at 700 ms lost
 none, nor did one client whose leader was killed. For the third cause, a new leader expires nothing for 250 ms, while doors resend. Leaders that each last less
-than that would keep a dead worker's lease alive; an election takes longer.
+than that [add up](bugs/quick-failovers-keep-a-dead-lease.md).
 
 We rejected stopping the clock while the log is behind: in lasting overload no dead lease would end and no garbage would go.
 

@@ -18,8 +18,8 @@ leased to nobody for 10 s.
 | The client's own claim id, reused through any door | Then two doors can hold one claim, and the one that cannot deliver releases the lease that the other did deliver. |
 | **Claim id = (session, call), and the client declines its old session's polls** | A session has one door, so that door may safely release what it cannot deliver. A new leader finds the claim in the catalog. The client alone knows which answers it never saw. |
 
-A decline can overtake the dead door's last claim, so the leader remembers declined claims for 30 s. That
-is not replicated: losing it costs one lease's wait, never safety.
+A decline can overtake the dead door's last claim, so [every replica](bugs/decline-lost-with-its-leader.md) remembers declined claims for 30 s. That
+is in no snapshot: losing it costs one lease's wait, never safety.
 
 **Offers.** Planning is lazy, so the leader does not know how many jobs there are. Offering "backlog divided
 by fan-in" would wake 20,000 waiters for one job, since most of a backlog is runs at rest. The offer is the

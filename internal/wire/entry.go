@@ -112,6 +112,8 @@ func (x *Command) Step() Step {
 // An EntryReader goes through a stored entry.
 type EntryReader struct {
 	TimeMs, AgeMs int64
+	// Declines holds those among the commands read so far. Every replica remembers them, outside its catalog.
+	Declines []*Command
 
 	data   []byte
 	packed runstore.Reader // Of the same bytes.
@@ -148,6 +150,9 @@ func (r *EntryReader) Next(spare *Grant) (Step, error) {
 	case kindOther:
 		cmd := &Command{}
 		err := cmd.UnmarshalVT(body)
+		if cmd.GetDecline() != nil {
+			r.Declines = append(r.Declines, cmd)
+		}
 		return cmd.Step(), err
 	}
 	return Step{}, errors.New("a command is of no known kind")

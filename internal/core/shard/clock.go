@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/timing"
 )
 
 // While a deadline exists, an entry is logged at least this often, to carry the time.
@@ -34,4 +35,7 @@ func (c *leaseClock) read(now time.Duration, appliedMs int64) (ms int64) {
 	return c.shardTime.Milliseconds()
 }
 
-func (c *leaseClock) tickDue(now time.Duration) bool { return now-c.readAt >= clockTick }
+// tickDue comes sooner early in a term. Time that is not logged is lost with its leader, so short terms would add up to none.
+func (c *leaseClock) tickDue(now, termBegan time.Duration) bool {
+	return now-c.readAt >= min(clockTick, max(timing.Tick, c.readAt-termBegan))
+}

@@ -10,7 +10,8 @@ import (
 // A declined poll is remembered for at least this long, in case its claim is still on the way.
 const declineMemory = 30 * time.Second
 
-// declinedClaims keeps two generations, and forgets the older as a whole.
+// declinedClaims keeps two generations, and forgets the older as a whole. Followers keep it too, since the claim may reach
+// only the next leader.
 type declinedClaims struct {
 	newer, older map[catalog.ClaimID]bool
 	since        time.Duration

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/batcher"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -37,7 +36,6 @@ type leader struct {
 	queue    batcher.Batcher[request]
 	renewals []request
 	claims   []request
-	declined declinedClaims
 	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
 	cutAllowed bool
@@ -199,7 +197,7 @@ func (l *leader) cut() *proposal {
 	if fresh {
 		requests = l.gather()
 	}
-	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now)) {
+	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now, l.began)) {
 		return nil
 	}
 	l.owesEntry = false
@@ -309,32 +307,6 @@ func (l *leader) appendGrants(requests []request) []request {
 	return requests
 }
 
-// appendExpiries spares a lease with a command in the queue: waiting here never makes a result late.
-// Commands already cut come before the expiry in the log, and so beat it.
-func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
-	overdue := l.catalog.Overdue(timeMs)
-	if len(overdue) == 0 || l.now-l.began < timing.ExpiryGrace {
-		return requests
-	}
-	queued := map[uint64]bool{}
-	spare := func(r request) {
-		token, _ := r.command.Token()
-		queued[l.catalog.KeptOpenBy(token.Counter)] = true
-	}
-	for r := range l.queue.All {
-		spare(r)
-	}
-	for _, r := range l.renewals {
-		spare(r)
-	}
-	overdue = slices.DeleteFunc(overdue, func(counter uint64) bool { return queued[counter] })
-	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {
-		op := &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}
-		requests = append(requests, request{command: &wire.Command{Op: op}})
-	}
-	return requests
-}
-
 // applyNext applies the oldest proposal, which has committed. Only now does anyone hear of it.
 func (l *leader) applyNext() {
 	p := l.proposed[0]
@@ -362,6 +334,7 @@ func (l *leader) settle(p *proposal) {
 }
 
 func (l *leader) resign() {
+	l.noteShortTerm()
 	for _, p := range l.proposed {
 		l.settle(p)
 	}

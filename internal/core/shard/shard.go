@@ -52,6 +52,9 @@ type Shard struct {
 	replica *replica.Replica
 	*State
 	leader *leader // Nil unless this replica leads.
+	// These outlast a term.
+	declined   declinedClaims
+	shortTerms shortTerms
 
 	appliedEntries, appliedCommands, throttledCalls uint64
 	batches                                         histogram.Sizes
@@ -196,9 +199,12 @@ func (m machine) Apply(_ uint64, data []byte) (heavy bool) {
 		m.leader.applyNext()
 		return m.catalog.HiddenWork() >= heavyWork
 	}
-	commands, err := m.Replay(data)
+	commands, declines, err := m.replayEntry(data)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
+	}
+	for _, cmd := range declines {
+		m.declined.add(m.now, cmd.GetDecline())
 	}
 	m.appliedCommands += uint64(commands)
 	return m.catalog.HiddenWork() >= heavyWork

@@ -62,16 +62,22 @@ func Decode(from io.Reader) (any, error) {
 
 // Replay applies a committed entry whose outcomes nobody hears, and returns how many commands of level 1 it held.
 func (s *State) Replay(data []byte) (commands int, err error) {
+	commands, _, err = s.replayEntry(data)
+	return commands, err
+}
+
+func (s *State) replayEntry(data []byte) (commands int, declines []*wire.Command, err error) {
 	if wire.EntryLevel(data) == 0 && (s.old != nil || s.genesis != nil) {
 		s.old, s.genesis, s.current = s.levelZero(), nil, false
-		return 0, s.old.Replay(data)
+		return 0, nil, s.old.Replay(data)
 	}
 	entry, err := wire.ReadEntry(data)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	s.raiseLevel()
-	return s.catalog.Replay(&entry)
+	commands, err = s.catalog.Replay(&entry)
+	return commands, entry.Declines, err
 }
 
 func (s *State) levelZero() *level0.Catalog {
