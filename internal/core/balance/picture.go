@@ -26,7 +26,7 @@ const (
 	easyLate, easyRatio         = 3 * time.Millisecond, 1.25
 	strainedPeriods             = 2
 	// Go's collector makes a member with a large heap late for up to 4 s at a time. So a member whose lateness has
-	// lately passed within lastingPeriods is short of CPU only once its strain lasts that long.
+	// lately passed within lastingPeriods is short of CPU only once it lasts that long.
 	lastingPeriods, briefMemory = 8, 2 * time.Minute
 
 	// The weight is multiplied by weightDecay in each period of strain, and gains weightGain in each at ease.
@@ -84,7 +84,7 @@ func newPicture(shards uint32) picture { return picture{shards: make([]shard, sh
 func (m *member) late() time.Duration { return time.Duration(m.load.GetLateUs()) * time.Microsecond }
 
 func (m *member) shortOfCPU() bool {
-	return m.strained >= lastingPeriods || m.strained >= strainedPeriods && m.heardAt >= m.briefUntil
+	return m.strained >= strainedPeriods && (m.heardAt >= m.briefUntil || m.lateFor >= lastingPeriods)
 }
 
 const settling = "has only just become ready"
