@@ -1,0 +1,31 @@
+"""How long silent nodes hold a commit up, on a clock that only the test moves."""
+
+import pytest
+
+from tamp._nodes import Message, Nodes, _TryAgainError
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_a_commit_passes_a_silent_minority_within_three_seconds(members: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    addresses = [f"127.0.0.1:{port}" for port in range(1, members + 1)]
+    now = 0.0
+
+    def sleep(seconds: float) -> None:
+        nonlocal now
+        now += seconds
+
+    def ask(address: str, _method: str, _path: str, _payload: bytes, patience: float, _cluster: int) -> list[Message]:
+        if address in addresses[: members // 2]:
+            sleep(patience)
+            raise _TryAgainError("timed out")
+        return [{}]
+
+    monkeypatch.setattr("tamp._nodes.time", type("Clock", (), {"monotonic": lambda: now, "sleep": sleep}))
+    nodes = Nodes(addresses, None, None, 60)
+    nodes._cluster, nodes._preferred = 1, 0
+    monkeypatch.setattr(nodes, "_ask", ask)
+    nodes.call("POST", "/v1/commit", {})
+    assert 0 < now < 3
+    first = now
+    nodes.call("POST", "/v1/commit", {})
+    assert now == first, "the next call went back to a silent node"
