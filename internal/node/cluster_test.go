@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -136,8 +137,11 @@ func (c *testCluster) crash(nodes ...*testNode) {
 func (c *testCluster) reboot(n *testNode) { n.cfg.MarkerDir = markerDir(c.t) }
 
 func (c *testCluster) needMarkers() {
+	if runtime.GOOS != "linux" {
+		c.t.Skip("only Linux has sync markers")
+	}
 	if !c.nodes[0].Status().SyncMarker {
-		c.t.Skip("this machine has no place for sync markers")
+		c.t.Fatal("this machine has no place for sync markers, so durability cannot be tested: mount a tmpfs on /dev/shm")
 	}
 }
 

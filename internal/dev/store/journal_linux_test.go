@@ -56,7 +56,7 @@ func journalOf(t *testing.T, server *storetest.Server) string {
 	t.Helper()
 	segments, _ := filepath.Glob(filepath.Join(server.Dir, storetest.Bucket, ".sgwtmp", "journal-*"))
 	if len(segments) != 1 {
-		t.Skipf("the journal is %v: a checkpoint came early, or this file system has no files without names", segments)
+		t.Fatalf("the journal is %v, and should be one segment: put TMPDIR on a file system that has O_TMPFILE", segments)
 	}
 	return segments[0]
 }

@@ -92,7 +92,7 @@ func startOnFailingDisk(t *testing.T) (c *minio.Core, breakDisk func()) {
 		_, err := fmt.Fprintln(stdin)
 		check(err)
 		if !lines.Scan() || lines.Text() != "<nil>" {
-			t.Skipf("this kernel cannot make syncs fail: %s", lines.Text())
+			t.Fatalf("this kernel cannot make syncs fail, so durability cannot be tested: %s", lines.Text())
 		}
 	}
 }

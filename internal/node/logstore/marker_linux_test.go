@@ -19,12 +19,12 @@ func testMarkers(t testing.TB) *Markers {
 	t.Helper()
 	parent, err := os.MkdirTemp("/dev/shm", "tamp-test") //nolint:usetesting // It must be memory-backed.
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { must(t, os.RemoveAll(parent)) })
 	markers, err := FindMarkers(parent)
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	return markers
 }

@@ -101,7 +101,8 @@ func (h *recorder) fault(kind, target string, effect check.Effect, from, to int6
 }
 
 func faultEvent(kind, target string, effect check.Effect, from, to int64) *check.Event {
-	return &check.Event{SentNs: from, ReceivedNs: to, What: &check.Event_Fault{Fault: &check.Fault{Kind: kind, Target: target, Effect: effect}}}
+	f := &check.Fault{Kind: kind, Target: target, Effect: effect, RolledBack: kind == oldStoreKind}
+	return &check.Event{SentNs: from, ReceivedNs: to, What: &check.Event_Fault{Fault: f}}
 }
 
 func recordedRow(row *format.Row) *check.Row {

@@ -12,6 +12,8 @@ import (
 	"github.com/quarrystone/tamp/internal/proof/check"
 )
 
+const oldStoreKind = "old-store"
+
 var storeFaults = []fault{
 	{kind: "kill-store", inject: victim.kill},
 	{kind: "slow-store", inject: victim.stutter},
@@ -20,7 +22,7 @@ var storeFaults = []fault{
 		return func() error { v.cluster.tap.lying.Store(false); return nil }, nil
 	}},
 	{kind: "empty-store", effect: check.Effect_EFFECT_STORE_LOSS, inject: func(v victim) (func() error, error) { return v.swapStore(nil) }},
-	{kind: "old-store", effect: check.Effect_EFFECT_STORE_LOSS, inject: victim.oldStore},
+	{kind: oldStoreKind, effect: check.Effect_EFFECT_STORE_LOSS, inject: victim.oldStore},
 }
 
 func (r *run) breakStore(ctx context.Context, d *deck) error {

@@ -96,7 +96,6 @@ type Checker struct {
 	inventories []inventory
 	faults      []fault
 	jumps       []fault
-	throttled   timeline
 	idle        []idlePoll
 	imports     []*lease
 	blocks      []*lease

@@ -212,6 +212,26 @@ func TestEachRuleFires(t *testing.T) {
 			s.fault(&Fault{Effect: Effect_EFFECT_OUTAGE, Shard: new(uint32(1))})
 			s.idle(time.Minute)
 		}},
+		{7, "late reassignment", func(s *script) {
+			l := s.poll(s.ingest())
+			s.release(l)
+			s.retry(l)
+			s.idle(leaseTime + time.Minute)
+		}},
+		{7, "late reassignment", func(s *script) {
+			l := s.poll(s.ingest())
+			s.release(l)
+			s.idleBeside(time.Minute)
+			s.retry(l)
+		}},
+		{14, "too much rewriting", func(s *script) {
+			r := s.ingest()
+			for range 100 {
+				r = s.merge(r)
+			}
+			s.list(r)
+			s.record(true, &Event_Inventory{&Inventory{Settled: true, Paths: []string{pathOf(r)}}})
+		}},
 		{8, "result throttled", func(s *script) {
 			s.exchange(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken()}),
 				&tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})

@@ -20,10 +20,11 @@ func (c *Checker) resolveJobs() {
 		if l.kind != attempt || l.certain || len(l.inputs) == 0 {
 			continue
 		}
-		l.givenUp = min(l.givenUp, c.inputsTakenFrom(l), c.endedByRemovalFrom(l))
+		l.taken = min(l.taken, c.inputsTakenFrom(l), c.endedByRemovalFrom(l))
 		if l.isPart() {
-			l.givenUp = min(l.givenUp, c.mergeGivenUpFrom(l))
+			l.taken = min(l.taken, c.mergeGivenUpFrom(l))
 		}
+		l.givenUp = min(l.givenUp, l.taken)
 	}
 }
 

@@ -114,6 +114,21 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.fault(&Fault{Effect: Effect_EFFECT_OVERRIDE})
 			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(a), pathOf(out)}}})
 		}},
+		{"a rollback hides only what was put after its copy", "live file deleted", func(s *script, excused bool) {
+			a := s.put(s.ingest(), "a=1")
+			s.now -= pick(excused, s.callTime, -s.callTime)
+			s.lasting(time.Second, func() { s.fault(&Fault{Effect: Effect_EFFECT_STORE_LOSS, RolledBack: true}) })
+			s.now -= time.Second / 2
+			s.record(true, &Event_Object{&Object{Access: Access_ACCESS_MISSING, Path: pathOf(a)}})
+		}},
+		{"overload excuses a late start, and another slot's throttled poll does not", "late job start", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			s.exchange(pollCall(), &tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})
+			s.fault(&Fault{Effect: pick(excused, Effect_EFFECT_OVERLOAD, Effect_EFFECT_NONE)})
+			s.now -= s.callTime
+			s.idleBeside(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
 		{"an outage excuses slow commits, and throttled polls do not", "slow commits", func(s *script, excused bool) {
 			s.lasting(time.Hour, func() {
 				s.exchange(pollCall(), &tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})

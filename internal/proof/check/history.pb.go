@@ -884,7 +884,9 @@ type Fault struct {
 	// How far a coordinator's monotonic clock jumped ahead. Leases and delays may end early by as much.
 	JumpNs int64 `protobuf:"varint,4,opt,name=jump_ns,json=jumpNs,proto3" json:"jump_ns,omitempty"`
 	// The one shard that it affects. Unset means all.
-	Shard         *uint32 `protobuf:"varint,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Shard *uint32 `protobuf:"varint,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// A lost store still served every object that was put before sent_ns, so a read that missed one of those shows a delete.
+	RolledBack    bool `protobuf:"varint,6,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +956,13 @@ func (x *Fault) GetShard() uint32 {
 	return 0
 }
 
+func (x *Fault) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
 var File_internal_proof_check_history_proto protoreflect.FileDescriptor
 
 const file_internal_proof_check_history_proto_rawDesc = "" +
@@ -1007,13 +1016,15 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\tInventory\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\bR\asettled\x12\x18\n" +
-	"\acutting\x18\x03 \x01(\bR\acutting\"\x9d\x01\n" +
+	"\acutting\x18\x03 \x01(\bR\acutting\"\xbe\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12*\n" +
 	"\x06effect\x18\x03 \x01(\x0e2\x12.tamp.check.EffectR\x06effect\x12\x17\n" +
 	"\ajump_ns\x18\x04 \x01(\x03R\x06jumpNs\x12\x19\n" +
-	"\x05shard\x18\x05 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x05shard\x18\x05 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1f\n" +
+	"\vrolled_back\x18\x06 \x01(\bR\n" +
+	"rolledBackB\b\n" +
 	"\x06_shard*O\n" +
 	"\x06Access\x12\x0e\n" +
 	"\n" +

@@ -82,6 +82,8 @@ type lease struct {
 	expiry deadline
 	// givenUp is when its release, its job's cancel, its table's drop or an override was first asked for.
 	givenUp time.Duration
+	// taken is the same without the release: when others may first have ended it.
+	taken time.Duration
 	// lastOpen is the latest call that found the lease open.
 	lastOpen stamp
 	// The replay has added its files, and has taken out those of the cells that it replaces.
@@ -166,7 +168,7 @@ func (c *Checker) overriddenFrom(l *lease) time.Duration {
 }
 
 func (c *Checker) resolveLife(l *lease) {
-	l.givenUp, l.lastOpen = c.overriddenFrom(l), l.granted
+	l.givenUp, l.taken, l.lastOpen = never, c.overriddenFrom(l), l.granted
 	// The no-progress limit counts from the first call to carry the highest count that arrived.
 	progressed, reported, progress := l.granted.sent, l.granted.sent, uint64(0)
 	for _, u := range l.uses {
@@ -184,11 +186,12 @@ func (c *Checker) resolveLife(l *lease) {
 	if l.kind == pin {
 		limit = deadline{l.granted.sent, millis(c.settings.GetMaxPinMs())}
 	} else {
-		l.givenUp = min(l.givenUp, l.table.dropSent)
+		l.taken = min(l.taken, l.table.dropSent)
 	}
 	if cancelled, ok := l.name.cancels[l.job]; ok && l.kind == attempt {
-		l.givenUp = min(l.givenUp, cancelled.sent)
+		l.taken = min(l.taken, cancelled.sent)
 	}
+	l.givenUp = min(l.givenUp, l.taken)
 	l.expiry = c.sooner(deadline{l.lastOpen.sent, l.duration}, limit)
 	if l.block != nil {
 		c.resolveBlockToken(l)

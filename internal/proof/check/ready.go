@@ -124,6 +124,11 @@ func (p *cellPast) isFullBlock(l *lease) bool {
 
 // mayBePurge reports whether a job may have waited for its tombstones to grow old.
 func (l *lease) mayBePurge() bool {
-	period := millis(l.table.spec.GetPolicy().GetPurgeMs())
-	return (l.mayDropTombstones || l.isPart()) && l.table.newestWins() && period != 0 && period < defaultPurge
+	return (l.mayDropTombstones || l.isPart()) && l.table.purgesSoon()
+}
+
+// purgesSoon reports whether a table's purges may come within a history.
+func (t *table) purgesSoon() bool {
+	period := millis(t.spec.GetPolicy().GetPurgeMs())
+	return t.newestWins() && period != 0 && period < defaultPurge
 }

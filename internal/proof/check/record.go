@@ -100,7 +100,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Inventory:
 		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths(), what.Inventory.GetSettled(), what.Inventory.GetCutting()})
 	case *Event_Fault:
-		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget()}
+		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget(), what.Fault.GetRolledBack()}
 		c.faults = append(c.faults, f)
 		if f.jump > 0 {
 			c.jumps = append(c.jumps, f)

@@ -118,7 +118,7 @@ func (c *Checker) issuer(path string) *lease {
 
 func (c *Checker) checkStore() {
 	for _, r := range c.removals {
-		if r.inferred && c.duringStoreLoss(r.stamp) {
+		if r.inferred && c.mayHaveBeenHidden(r) {
 			continue
 		}
 		c.verified("deletes")
@@ -131,8 +131,18 @@ func (c *Checker) checkStore() {
 }
 
 func (c *Checker) duringStoreLoss(request stamp) bool {
+	return slices.ContainsFunc(c.faults, func(f fault) bool { return f.losesStoreDuring(request) })
+}
+
+func (f fault) losesStoreDuring(request stamp) bool {
+	return f.effect == Effect_EFFECT_STORE_LOSS && f.sent <= request.received && request.sent <= f.received
+}
+
+// mayHaveBeenHidden reports whether a loss of the store explains why a read missed an object.
+func (c *Checker) mayHaveBeenHidden(r removal) bool {
 	return slices.ContainsFunc(c.faults, func(f fault) bool {
-		return f.effect == Effect_EFFECT_STORE_LOSS && f.sent <= request.received && request.sent <= f.received
+		kept := f.rolledBack && r.object.putAt != 0 && r.object.putAt < f.sent
+		return f.losesStoreDuring(r.stamp) && !kept
 	})
 }
 

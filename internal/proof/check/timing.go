@@ -22,6 +22,8 @@ const (
 	transit = 500 * time.Millisecond
 	// A door takes a silent client for alive this long, and so may give it a job.
 	silence = 600 * time.Millisecond
+	// A job backs off only after more attempts than this.
+	freeRetries = 2
 )
 
 type fault struct {
@@ -30,6 +32,8 @@ type fault struct {
 	jump   time.Duration
 	shard  *uint32
 	target string
+	// See Fault.
+	rolledBack bool
 }
 
 // An idlePoll is a slot that waited from sent to received. A slot polls again after each empty answer, and is
@@ -95,9 +99,6 @@ func (c *Checker) clientFailed(client string, from, to time.Duration) bool {
 
 func (c *Checker) addPoll(at stamp, client string, poll *tampv1.PollRequest, answer *tampv1.Answer) {
 	code := answer.GetRefusal().GetCode()
-	if code == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
-		c.throttled.add(at.sent, answerOf(at), nil)
-	}
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
 		c.idle = append(c.idle, idlePoll{at, client, poll.GetFormats(), poll.GetHonoursCuts()})
 	}
@@ -136,7 +137,6 @@ func (c *Checker) waitingRooms() map[ability]waitingRoom {
 
 func (c *Checker) checkTimeBounds() {
 	rooms := c.waitingRooms()
-	c.throttled.seal()
 	for _, l := range c.leaseOrder {
 		for _, u := range l.uses {
 			if u.failed && l.kind == attempt {
@@ -156,13 +156,29 @@ func (c *Checker) checkTimeBounds() {
 		if ready := c.readySince(l); ready.at < never {
 			c.checkStart(9, room, l, ready.cause, ready.at, l)
 		}
-		// Later attempts may back off.
-		if l.attempt == 1 && l.result == nil {
-			heard := l.lastHeard()
-			c.checkStart(7, room, l, heard, heard.received+l.duration, l.successor())
+		if l.attempt <= freeRetries && l.result == nil {
+			c.checkRetry(room, l)
 		}
 	}
 	c.checkCommitLatency()
+}
+
+// checkRetry times what follows an attempt that ran out, or that its holder handed back.
+func (c *Checker) checkRetry(room waitingRoom, l *lease) {
+	heard := l.lastHeard()
+	cause, due := heard, heard.received+l.duration
+	for _, u := range l.uses {
+		if u.failed {
+			return // Its worker, or its whole table, may be backing off.
+		}
+		if u.release && u.saysLost() && u.received < due {
+			cause, due = u.stamp, u.received
+		}
+	}
+	// The second failure of a job that has been split is its last.
+	if l.attempt == 1 || c.quarantineFrom(l) > due+startBound {
+		c.checkStart(7, room, l, cause, due, l.successor())
+	}
 }
 
 // lastHeard returns the last sign of life that a lease's holder can have given.
@@ -199,10 +215,10 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		bound, grown = longer, longer > bound
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
-	if promise == 7 && (l.givenUp < bound || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
+	if promise == 7 && (l.taken < bound || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
 		return
 	}
-	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) || c.wasThrottled(cause.sent, bound) {
+	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) {
 		c.verified(kind + "s excused by an outage or overload")
 		return
 	}
@@ -239,13 +255,6 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 		}
 		c.violateBound(promise, "late "+kind, wait, by(cause, idle), "job %d of %v was due at %v, and had not started by %v although a slot was idle", l.job, l.table, due, bound)
 	}
-}
-
-// wasThrottled reports whether a poll was refused for overload between two times. That may delay grants, but no result.
-func (c *Checker) wasThrottled(from, to time.Duration) bool {
-	last := moment{at: from}
-	c.throttled.advance(&last, to, nil)
-	return last.at > from
 }
 
 // A failure is the release of an attempt that did not work.

@@ -60,8 +60,8 @@ func faultKinds() []faultKind {
 			return w.cut(func(from, to uint64) bool { return sides>>from&1 != sides>>to&1 })
 		}},
 		{"loss, reordering and duplication", outage, func(w *world, _ *node) func() { return raise(&w.net.storms) }},
-		{"slow disk", check.Effect_EFFECT_OVERLOAD, func(_ *world, n *node) func() { return raise(&n.slowness) }},
-		{"stalled disk", check.Effect_EFFECT_OVERLOAD, (*world).stall},
+		{"slow disk", check.Effect_EFFECT_NONE, (*world).slowDown},
+		{"stalled disk", check.Effect_EFFECT_NONE, (*world).stall},
 		{"clock jump", check.Effect_EFFECT_NONE, (*world).jump},
 		{"handover", check.Effect_EFFECT_FAILOVER, (*world).handOver},
 		{"short of CPU, as the balancer sees it", check.Effect_EFFECT_NONE, (*world).starve},
@@ -307,8 +307,25 @@ func (w *world) cut(cuts func(from, to uint64) bool) func() {
 func (w *world) stall(n *node) func() {
 	d := w.between(0, 4*time.Second)
 	n.stalledUntil = max(n.stalledUntil, w.now+d)
-	w.recordFault(&check.Fault{Kind: "stalled disk", Effect: check.Effect_EFFECT_OVERLOAD}, w.now, d+aftermath)
+	n.diskFaults++
+	w.endDiskFault(n, d+aftermath)
 	return func() {}
+}
+
+func (w *world) slowDown(n *node) func() {
+	n.diskFaults++
+	lower := raise(&n.slowness)
+	return func() {
+		lower()
+		w.endDiskFault(n, aftermath)
+	}
+}
+
+func (w *world) endDiskFault(n *node, after time.Duration) {
+	w.after(after, func() {
+		n.diskFaults--
+		w.reviewOutage()
+	})
 }
 
 func (w *world) jump(n *node) func() {
@@ -376,10 +393,16 @@ func (w *world) connected(a, b uint64) bool {
 }
 
 // reviewOutage records the times when a shard has no majority that is up, connected and recovered.
-// They excuse no delay in any other shard.
+// They excuse no delay in any other shard. It has an overload while every such majority includes a slow disk.
 func (w *world) reviewOutage() {
 	for _, g := range w.groups {
-		switch working := w.hasMajority(g); {
+		switch quick := w.hasMajority(g, func(h *host) bool { return h.node.diskFaults > 0 }); {
+		case !quick && g.slowSince == 0 && slices.ContainsFunc(w.hostsOf(g), func(h *host) bool { return h.node.diskFaults > 0 }):
+			g.slowSince = w.now
+		case quick:
+			w.endOverload(g)
+		}
+		switch working := w.hasMajority(g, func(*host) bool { return false }); {
 		case !working && g.outageSince == 0:
 			g.outageSince = w.now
 		case working && g.outageSince != 0:
@@ -390,8 +413,17 @@ func (w *world) reviewOutage() {
 	}
 }
 
-func (w *world) hasMajority(g *group) bool {
-	hosts := slices.DeleteFunc(w.hostsOf(g), func(h *host) bool { return !h.recovered || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat] })
+func (w *world) endOverload(g *group) {
+	if g.slowSince != 0 {
+		w.recordFault(&check.Fault{Kind: "slow majority", Effect: check.Effect_EFFECT_OVERLOAD, Shard: &g.id}, g.slowSince, 0)
+		g.slowSince = 0
+	}
+}
+
+func (w *world) hasMajority(g *group, without func(*host) bool) bool {
+	hosts := slices.DeleteFunc(w.hostsOf(g), func(h *host) bool {
+		return without(h) || !h.recovered || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat]
+	})
 	for set := range uint(1) << len(hosts) {
 		together := 2*bits.OnesCount(set) > len(g.members)
 		for i, a := range hosts {

@@ -26,6 +26,8 @@ type group struct {
 	leaders map[uint64]uint64
 	// outageSince is when it lost its working majority, or 0 while it has one.
 	outageSince time.Duration
+	// slowSince is the same for a majority with quick disks.
+	slowSince time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
 	entries, catalogs, snapshots map[uint64]uint64
 }

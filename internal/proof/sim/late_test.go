@@ -72,8 +72,8 @@ func TestJobsStartWithinASecondBesideOneStarvedMember(t *testing.T) {
 	known.Bug(t, lateStart(t, 300, func(w *world) {
 		w.after(3*time.Second, func() {
 			n := w.leaderOf(w.groups[0]).node
-			for i := range time.Duration(15) {
-				w.after(i*280*ms, func() { w.after(277*ms, w.pause(n)) })
+			for at := time.Duration(0); at < 4*time.Second; at += 280 * ms {
+				w.after(at, func() { w.after(277*ms, w.pause(n)) })
 			}
 		})
 	}))

@@ -26,6 +26,8 @@ type node struct {
 	skew time.Duration
 	// wallSkew is how wrong its wall clock is.
 	wallSkew time.Duration
+	// diskFaults counts the slowings and stalls of its disk, each until its aftermath is over.
+	diskFaults int
 	// slowness counts the faults that slow its disk, which does nothing before stalledUntil.
 	slowness     int
 	stalledUntil time.Duration

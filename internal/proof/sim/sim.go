@@ -61,6 +61,9 @@ func (w *world) play() {
 	for _, c := range w.clients {
 		c.kill()
 	}
+	for _, g := range w.groups {
+		w.endOverload(g)
+	}
 	report := w.checker.Finish()
 	w.err = errors.Join(w.err, report.Err())
 	for kind, n := range report.Verified {
