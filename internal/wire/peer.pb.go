@@ -263,6 +263,8 @@ type Report struct {
 	BestReach uint32 `protobuf:"varint,8,opt,name=best_reach,json=bestReach,proto3" json:"best_reach,omitempty"`
 	// How late the leader's ticks have been of late. An echo that is older for that reason says nothing of the door's link.
 	LagMs uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// An entry has waited so long for its sync that a job which is claimed here would start late.
+	Stalled bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Changes whenever what writers remember of the shard's tables may have become wrong. Never 0.
 	Epoch         uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -360,6 +362,13 @@ func (x *Report) GetLagMs() uint32 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *Report) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -685,7 +694,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\x9d\x02\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xb7\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -696,7 +705,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
-	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x14\n" +
+	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x18\n" +
+	"\astalled\x18\n" +
+	" \x01(\bR\astalled\x12\x14\n" +
 	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xdd\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +

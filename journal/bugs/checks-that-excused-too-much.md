@@ -2,7 +2,7 @@
 
 **Found by** a model that audited the checks against the promises.
 
-**How it showed.** Written histories that break a promise passed. No fault of the product had been hidden, as far as the simulator's seeds show.
+**How it showed.** Written histories that break a promise passed. The excuse for slow disks had hidden [a fault of the product](a-stalled-shard-holds-idle-slots.md).
 
 | What was excused | Now |
 | --- | --- |

@@ -98,6 +98,8 @@ type Session struct {
 	leaveJobsUntil time.Duration
 	// It makes no claims in these shards until then.
 	avoidUntil map[*link]time.Duration
+	// Nor, while this is set, in one that has stalled.
+	passesStalled bool
 }
 
 // New returns a member's door. Its boot number must be random and not 0.

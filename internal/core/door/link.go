@@ -29,6 +29,7 @@ type link struct {
 	reachableUntil time.Duration
 	rationedUntil  time.Duration
 	lag            time.Duration // Of the leader's ticks.
+	stalled        bool          // See wire.Report.
 	reports, gaps  uint64        // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
 	usualJobs      []*wire.UsualJob // For the next Forward.
@@ -145,7 +146,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 			}
 		}
 	}
-	l.heardAt, l.offers, l.bestReach = now, r.GetOffers(), r.GetBestReach()
+	l.heardAt, l.offers, l.bestReach, l.stalled = now, r.GetOffers(), r.GetBestReach(), r.GetStalled()
 	l.epoch, l.lag = r.GetEpoch(), time.Duration(r.GetLagMs())*time.Millisecond
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= timing.DoorPing*3/4
@@ -205,7 +206,7 @@ func (d *Door) sweep(l *link) {
 			}
 			continue
 		case o.waiter != nil:
-			if o.sends > 0 && (l.silent(d.now) || o.sends > 1) {
+			if o.sends > 0 && (l.silent(d.now) || o.sends > 1 || d.isWantedElsewhere(l, o)) {
 				d.free(o)
 			}
 		case o.session != nil && o.session.closed && (o.sends > 0 || l.leader == 0):

@@ -157,9 +157,11 @@ func (d *Door) claimFor(s *Session, group *slots) {
 	if group.tables != "" {
 		find = (*Door).linkForPool
 	}
+	stalled := d.anyStalled()
 	for len(group.waiters) > 0 {
 		last := len(group.waiters) - 1
 		if w := group.waiters[last]; !w.done {
+			s.passesStalled = stalled && d.hasPromptOffer(s, group)
 			l, offer := find(d, s, group)
 			if l == nil {
 				return

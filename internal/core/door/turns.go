@@ -134,7 +134,7 @@ func (l *link) offerFor(now time.Duration, s *Session, group *slots) *wire.Offer
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
 		return l.unclaimed(o) > s.jobsToLeave && slices.Contains(group.formats, o.GetFormat()) && (group.honoursCuts || !o.GetNeedsCuts())
 	})
-	if i < 0 || l.silent(now) || now < s.avoidUntil[l] {
+	if i < 0 || l.silent(now) || now < s.avoidUntil[l] || l.stalled && s.passesStalled {
 		return nil
 	}
 	return l.offers[i]

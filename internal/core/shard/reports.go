@@ -124,6 +124,7 @@ func (l *leader) report() (more bool) {
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
+				Stalled: l.entryTicks >= slowEntryTicks,
 			})
 		}
 	}

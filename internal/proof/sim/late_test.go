@@ -50,6 +50,26 @@ func TestJobsStartWithinASecondBesideOneSlowDisk(t *testing.T) {
 	}
 }
 
+func TestJobsStartWithinASecondBesideAShardWhoseDiskHasStalled(t *testing.T) {
+	t.Parallel()
+	err := lateStart(t, 10, func(w *world) {
+		p := w.plan
+		p.genesis.Shards, p.genesis.Replicas, p.workers, p.slots, p.ingestGap = 3, 1, 1, 2, 300*ms
+		for i := range 8 {
+			p.tables = append(p.tables, &tampv1.TableSpec{Name: fmt.Sprint("more", i), Format: "rows", Policy: &tampv1.Policy{FanIn: 4, QuietMs: 1500}})
+		}
+		w.after(3*time.Second, func() {
+			n := w.nodes[0]
+			n.stalledUntil, n.diskFaults = w.now+4*time.Second, 1
+			w.reviewOutage()
+			w.endDiskFault(n, 4*time.Second+aftermath)
+		})
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestJobsStartWithinASecondWhileEverySyncIsSlow(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, lateStart(t, 20, func(w *world) { w.plan.syncTime, w.plan.genesis.Settings.LeaseMs = 700*ms, 10_000 }))
