@@ -45,7 +45,7 @@ func (u *upgrader) roll() {
 		}
 		n, release := pick(u.world, u.nodes...), uint32(wire.Level)
 		for _, other := range u.nodes {
-			if u.known[other.id] != wire.Level {
+			if u.known[other.id] != wire.Level && !u.wasAdded(other.id) {
 				n = other
 			}
 		}
@@ -53,7 +53,7 @@ func (u *upgrader) roll() {
 			n, release = pick(u.world, u.nodes...), wire.ReleaseLevel
 		}
 		// A release refuses a folder above its level.
-		if u.stored[n.id] <= release && max(u.known[n.id], wire.ReleaseLevel) != release {
+		if !u.wasAdded(n.id) && u.stored[n.id] <= release && max(u.known[n.id], wire.ReleaseLevel) != release {
 			u.inject(faultKind{fmt.Sprint("restart at the release of level ", release), check.Effect_EFFECT_FAILOVER, func(w *world, n *node) func() {
 				u.known[n.id] = release
 				return w.takeDown(n, false)
@@ -66,10 +66,10 @@ func (u *upgrader) roll() {
 func (u *upgrader) finish(ctx context.Context) {
 	for u.sleep(u.between(0, 500*ms)) == nil {
 		var members []*tampv1.Member
-		for _, n := range u.nodes {
-			members = append(members, &tampv1.Member{Id: n.id, Name: fmt.Sprint("n", n.id)})
-			if u.weather.healed {
-				u.known[n.id] = wire.Level
+		for _, m := range u.placement.Current() {
+			members = append(members, &tampv1.Member{Id: m.GetId(), Name: fmt.Sprint("n", m.GetId())})
+			if u.weather.healed || u.wasAdded(m.GetId()) {
+				u.known[m.GetId()] = wire.Level
 			}
 		}
 		if level, err := upgrade.Finish(ctx, u, members); err == nil && level == wire.Level {
@@ -153,8 +153,17 @@ func (u *upgrader) tryNewCommand() {
 	})
 }
 
+// wasAdded reports whether a member came after the genesis. Such a one runs the new release, and may learn the stored
+// level from a peer's greeting, which is not simulated.
+func (u *upgrader) wasAdded(member uint64) bool {
+	return member > uint64(len(u.plan.genesis.GetMembers()))
+}
+
 func (u *upgrader) demandNewRelease(because string) {
 	for _, n := range u.nodes {
+		if u.wasAdded(n.id) || u.placement.Member(n.id).IsRemoved() {
+			continue
+		}
 		if u.known[n.id] != wire.Level || u.stored[n.id] != wire.Level {
 			u.fail("%s, and node %d knows level %d and has stored level %d", because, n.id, u.known[n.id], u.stored[n.id])
 		}

@@ -19,3 +19,18 @@ func TestRollingUpgrades(t *testing.T) {
 		}
 	}
 }
+
+func TestRollingUpgradesWhileSeatsMove(t *testing.T) {
+	both := 0
+	for seed := range uint64(40) {
+		w := newWorld(seed, nil)
+		w.plan.moving = true
+		if w.play(); w.err != nil {
+			t.Errorf("seed %d: %v", seed, w.err)
+		}
+		both += w.reached["seat handed over"] * w.reached["upgrade finished among faults"]
+	}
+	if both == 0 {
+		t.Error("no seed both moved a seat and finished its upgrade before the faults ended")
+	}
+}
