@@ -50,3 +50,20 @@ func TestAJobIsReassignedWithinASecondThoughFourWorkersLostIt(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestAPinLastsWhileItIsRenewed(t *testing.T) {
+	l, _ := newLone(t, 0)
+	pin := l.do(t, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}).GetLease().GetToken()
+	renew := &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: pin}}}
+	var wrong error
+	for began := l.now; wrong == nil && l.now-began < 2*time.Hour; {
+		if l.await(t, l.send(renew), 300*time.Millisecond).GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED {
+			continue
+		}
+		if l.now-began < time.Hour {
+			t.Fatalf("the pin was lost after %v, before its maximum age", l.now-began)
+		}
+		wrong = errors.New("a pin that was always renewed in time ended after an hour")
+	}
+	known.Bug(t, wrong)
+}
