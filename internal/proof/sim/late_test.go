@@ -72,7 +72,10 @@ func TestJobsStartWithinASecondBesideAShardWhoseDiskHasStalled(t *testing.T) {
 
 func TestJobsStartWithinASecondWhileEverySyncIsSlow(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, lateStart(t, 20, func(w *world) { w.plan.syncTime, w.plan.genesis.Settings.LeaseMs = 700*ms, 10_000 }))
+	known.Bug(t, lateStart(t, 20, func(w *world) {
+		w.plan.syncTime, w.plan.genesis.Settings.LeaseMs = 700*ms, 10_000
+		w.after(w.plan.faultsFor, func() { w.plan.syncTime = ms })
+	}))
 }
 
 func TestJobsStartWithinASecondWhileALeaderIsPaused(t *testing.T) {
