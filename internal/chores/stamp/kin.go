@@ -53,6 +53,8 @@ func (r Records) noteOrigin(ctx context.Context, shard uint32, o origin) error {
 type relative struct {
 	Records
 	inherited uint64
+	// proven is false if either origin is unknown, so that it may be a stranger.
+	proven bool
 }
 
 // relatives returns those that have exports, or revocations. A cluster of unknown origin counts as one that may have inherited anything.
@@ -70,9 +72,9 @@ func (r Records) relatives(ctx context.Context, kind string, shard uint32) (foun
 		case err != nil:
 			return nil, err
 		case !known || !knowsOwn:
-			found = append(found, relative{other, math.MaxUint64})
+			found = append(found, relative{other, math.MaxUint64, false})
 		case theirs.lineage == own.lineage:
-			found = append(found, relative{other, theirs.inherited})
+			found = append(found, relative{other, theirs.inherited, true})
 		}
 	}
 	return found, nil

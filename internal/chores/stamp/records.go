@@ -74,7 +74,9 @@ func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
 	}
 	relatives, err := r.relatives(ctx, exportsFolder, shard)
 	for _, other := range relatives {
-		paths = append(paths, other.exports(shard)+name)
+		if other.proven {
+			paths = append(paths, other.exports(shard)+name)
+		}
 	}
 	failed := r.Store.Delete(ctx, paths)
 	for _, record := range paths {
