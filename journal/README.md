@@ -136,3 +136,11 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
+
+## Bugs
+
+| Entry | Question |
+| --- | --- |
+| [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
+| [What the fixes cost](cost-of-the-fixes.md) | Did they slow anything? |
+| [Exceptions to the brief](exceptions-to-the-brief.md) | Which have no possible fix? |

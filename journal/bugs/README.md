@@ -1,0 +1,160 @@
+# Bugs
+
+One file for each. Models found them all. [The README](../../README.md#known-issues) lists those that are open.
+
+- [A `Batch` was carried out and answered 429](a-batch-applied-and-refused.md)
+- [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
+- [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
+- [A blocked build's result could commit](a-blocked-build-commits.md)
+- [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
+- [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
+- [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
+- [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
+- [A client with no credential could exhaust a secured node's memory](requests-decoded-before-the-check.md)
+- [A cluster deleted files that a related cluster's backup or export named](related-clusters-backups-and-exports.md)
+- [A column named `__filename` made every query fail](parquet-reserved-column-name.md)
+- [A completion that raced with an abort reported success](store-completion-races-abort.md)
+- [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
+- [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
+- [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
+- [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
+- [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
+- [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
+- [A dataset lost NaN rows once it was passed on](python-nan-passed-on.md)
+- [A dataset that was registered with DuckDB by hand lost rows](duckdb-dataset-by-hand.md)
+- [A decimal key found no rows](python-decimal-key.md)
+- [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
+- [A delete that a later row of the same put hid led to no purge](delete-hidden-within-a-put.md)
+- [A deleted row was never purged if its key was written again](an-overwritten-tombstone-cancels-its-purge.md)
+- [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
+- [A file that was written for old format options committed under new ones](a-write-under-changed-options.md)
+- [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
+- [A forked client read another file's rows](python-forked-client.md)
+- [A fresh export doubled rows](second-export-doubles-rows.md)
+- [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
+- [A key with nanoseconds selected another row](python-key-cut.md)
+- [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
+- [A large imported run could not be restored](table-restore-large-run.md)
+- [A limited credential restored another team's table, and saw its formats](limited-credential-and-backups.md)
+- [A listing never got through a slow link](plain-calls-on-a-slow-link.md)
+- [A listing that was cut short passed for whole over HTTP/1.0](cut-listing-over-http-1-0.md)
+- [A lone replica took a damaged last record for a torn write](lone-log-loses-its-last-record.md)
+- [A member that an override had forgotten went on under another's id](forgotten-member-shares-an-id.md)
+- [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
+- [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
+- [A merge changed far INT96 dates for polars](parquet-int96-units.md)
+- [A merge gave rows an encoding that their reader lacks](parquet-encodings-spread.md)
+- [A merge kept a count of rows that was false of its output](parquet-row-count-in-metadata.md)
+- [A merge made a pandas category unreadable](parquet-categories-in-deltas.md)
+- [A merge made a polars Categorical unreadable for polars](parquet-polars-categorical.md)
+- [A merge rounded integers for pandas, or made floats unreadable](parquet-pandas-types.md)
+- [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
+- [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
+- [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
+- [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
+- [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
+- [A null in a list of fixed size made its column unreadable](parquet-null-vector.md)
+- [A part that ended after its abort stayed for ever](store-part-after-abort.md)
+- [A proxy's 404 made sound objects count as missing](proxys-404.md)
+- [A range that the server cut short was taken for the object's end](capped-ranges.md)
+- [A read crashed a shard's only holder](read-panics-lone-holder.md)
+- [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
+- [A repeated init made a lost shard anew, and could not finish an interrupted restore](init-made-a-lost-shard-anew.md)
+- [A replica that differed went on answering](a-replica-that-differs-goes-on-answering.md)
+- [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
+- [A seat that falls back on a census needs both other members (open)](census-in-a-move-needs-both-others.md)
+- [A seat that moved during a long read crashed the node, or cut a list short](reads-while-a-seat-moves.md)
+- [A second `import --prefix` hid newer values behind older ones](second-folder-hides-values.md)
+- [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
+- [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
+- [A slow link between members never delivered a large message](slow-link-never-delivers.md)
+- [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)
+- [A tab-separated list was read with its tabs in the keys](csv-tabs-in-keys.md)
+- [A table made while the store was wrong stopped all backups](first-stamp-in-the-wrong-store.md)
+- [A table over its backlog limit could not be restored](table-restore-backlog.md)
+- [A table sorted by a UUID could not be read by key](python-uuid-key.md)
+- [A table with string views could not be filtered](python-string-views.md)
+- [A test's store lost its port to another test](test-store-loses-its-port.md)
+- [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
+- [A writer could change a table's version column and types, by naming a JSON key twice](options-with-a-repeated-key.md)
+- [A writer heard the verdict of another result](verdicts-of-another-result.md)
+- [A writer with a block of tokens passed a table's backlog limit](a-block-passed-the-backlog-limit.md)
+- [After a cut connection, Python took another file's footer](python-cut-answer.md)
+- [An append committed files that no worker could merge](python-appends-that-cannot-merge.md)
+- [An append dropped an index that shared a column's name](python-index-dropped.md)
+- [An append made up values for a required struct or list](python-null-in-a-required-group.md)
+- [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
+- [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
+- [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
+- [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
+- [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
+- [An import took Parquet files that were out of order](parquet-import-out-of-order.md)
+- [An import took an sstable with deletes into an append-only table](import-deletes-into-append-only.md)
+- [An ingest into a dropped table declared its columns in the new one](columns-declared-in-a-successor.md)
+- [An old data folder passed for a sound one](old-folder-forgotten.md)
+- [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
+- [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
+- [An upload hid the columns of imported files](parquet-upload-hides-columns.md)
+- [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
+- [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
+- [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
+- [DuckDB's own filters lost rows of the view](duckdb-filters-lose-rows.md)
+- [Each change of leader began a quarantine's ten minutes anew](failovers-put-off-a-quarantine.md)
+- [Ending an export removed an unrelated cluster's record](ending-an-export-of-a-stranger.md)
+- [Files ended far below a small target size](sstable-small-target.md)
+- [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
+- [Inputs were deleted behind a damaged output that declared no checksum](output-without-a-checksum.md)
+- [Large polls made a healthy member look down, and could fill memory](large-polls.md)
+- [Large rows made sstables that Tamp could not read](sstable-block-too-large.md)
+- [Leases ran out while the session was silent](renewals-behind-a-silent-session.md)
+- [One client's released blocks stopped every table's ingests](released-blocks-fill-memory.md)
+- [One flipped bit made a read by key give a wrong value](sstable-footer-version.md)
+- [One frozen worker hung `tamp store` for everybody](store-hangs-behind-frozen-senders.md)
+- [One log entry that was too large stopped its shard](an-entry-too-large-stops-its-shard.md)
+- [One long name kept `tamp store` from starting again](store-long-name.md)
+- [One malformed part failed a whole flush](python-one-part-sinks-a-flush.md)
+- [Overwritten bytes, stranded tombstones and broken workers](merging-that-does-not-settle.md)
+- [Parts of a large merge, its cancelling, and wide replacements stalled a shard](small-commands-that-stall-a-shard.md)
+- [Past 1,000 unfinished uploads, none was ever aborted](store-pages-of-uploads.md)
+- [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
+- [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
+- [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
+- [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
+- [Retention believed a clock that ran fast](fast-clock-drops-live-windows.md)
+- [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
+- [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
+- [Spaces in CSV joined or dropped rows](csv-spaces.md)
+- [The Go client dropped parts of listings](listings-that-dropped-parts.md)
+- [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
+- [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
+- [The collector deleted the only copy of rows behind two missing outputs](only-copy-behind-two-missing-outputs.md)
+- [The fresh manifest of a two-step move was refused](a-fresh-manifest-refused-for-its-sequences.md)
+- [The last step of a restore advised deleting an exported backup](advice-freed-an-exported-backup.md)
+- [The manual's pipe for corrections erased rows when one of its programs failed](pipe-replaces-a-cell-with-part-of-it.md)
+- [The migration dropped the end of a damaged old log in silence](migration-drops-a-damaged-tail.md)
+- [The only replica was set aside for a damaged member file](lone-replica-set-aside.md)
+- [The simulator took a cell for settled while its only cutter was busy](three-full-runs-seem-settled.md)
+- [The store's replay could drop a confirmed put](store-replay-order.md)
+- [Timers that were already due crashed the race detector](due-timers-crash-the-race-detector.md)
+- [Two bad requests were carried out](bad-requests-carried-out.md)
+- [What trying the fixes found, and is still open](open-after-the-fixes.md)
+- [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
+- [`BeginIngest` denied a table that had just been made](a-refusal-older-than-its-call.md)
+- [`CancelJob` claimed a job that may have committed](a-cancel-claimed-a-job-that-committed.md)
+- [`duckdb()` cut nanoseconds](duckdb-nanoseconds.md)
+- [`duckdb()` leaked its connection, and a thread for each core](duckdb-view-leaks.md)
+- [`import --undo --prefix` dropped other folders' imports too](undo-of-one-folder.md)
+- [`remove-file` brought back a superseded value without `--force`](remove-file-with-a-version-column.md)
+- [`replace-file` took a Parquet copy with other values](replace-file-changes-values.md)
+- [`replace` of an empty cell wrote elsewhere](python-replace-of-an-empty-cell.md)
+- [`table restore` forgot producers whose names begin with "restore "](table-restore-forgets-producers.md)
+- [`table restore` restored nothing, and said that it had](table-restore-claims-success.md)
+- [`tamp import` died of SIGSEGV on a sound file of RocksDB](rocksdb-hash-index.md)
+- [`tamp import` took a file of RocksDB with blob values](rocksdb-blob-values.md)
+- [`tamp put` committed a file that changed during its upload](file-changes-during-upload.md)
+- [`tamp put` held its whole input in memory if rows were large](put-holds-large-rows.md)
+- [`tamp scan --key` found nothing for a key as it was printed](parquet-binary-key.md)
+- [`tamp scan` ignored the store's checksum](scan-ignores-the-stores-checksum.md)
+- [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
+- [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
+- [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
