@@ -85,7 +85,14 @@ func through(t *testing.T, config *tampv1.Store, handle func(w http.ResponseWrit
 		t.Fatal(err)
 	}
 	server := httputil.NewSingleHostReverseProxy(target)
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w, r, server) }))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Another test's client may still be calling whatever had this port before. This store signs every request.
+		if r.Header.Get("Authorization") == "" {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		handle(w, r, server)
+	}))
 	t.Cleanup(proxy.Close)
 	return open(t, &tampv1.Store{Endpoint: proxy.URL, Bucket: storetest.Bucket})
 }

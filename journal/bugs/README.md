@@ -158,3 +158,4 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
 - [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
+- [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
