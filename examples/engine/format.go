@@ -19,7 +19,9 @@ func (kv) Extension() string                             { return ".kv" }
 func (kv) Codec(*tampv1.TableSpec) (format.Codec, error) { return kv{}, nil }
 
 func (kv) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
-	return reader{bufio.NewScanner(io.NewSectionReader(file, 0, size))}, nil
+	lines := bufio.NewScanner(io.NewSectionReader(file, 0, size))
+	lines.Buffer(nil, int(size)+1) // A line may be as long as its file.
+	return reader{lines}, nil
 }
 
 func (kv) NewWriter(file io.Writer) (format.Writer, error) {
