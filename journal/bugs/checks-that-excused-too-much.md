@@ -10,12 +10,14 @@
 | Late starts in all shards, after any throttled poll | Nothing. A poll is throttled only for its own session's limits or its build's block, and never for overload. |
 | All time bounds in all shards, beside one slow disk in the simulator | Only a shard that has no majority of quick disks |
 | Any wait after a second attempt, or after one that was handed back | They are timed. |
-| Any rewriting in a newest-wins table | It is bounded, unless the purge period is short. |
-| The time of purges | A simulated test watches each deleted row. |
+| Any rewriting in a newest-wins table | It is bounded, with one more rewrite for each purge period. |
+| The time of purges | The checker times their starts, and a simulated test watches each deleted row. |
+| Two more seconds for each failover, however many came at once | Those that come together share them. |
+| A read that missed an object while the store was empty | If the last inventory lacks the object, it counts as deleted by then. |
 | Tests of the store's journal, of failing syncs and of sync markers skipped themselves where they could not run | On Linux they fail, and say what is missing. |
 
 **Cost.** The store's and the node's tests need `O_TMPFILE`, seccomp and a tmpfs at `/dev/shm`.
 
 **Tests.** `TestAnExcuseCoversOnlyWhatItExplains`, `TestEachRuleFires`, `TestJobsStartWithinASecondBesideOneSlowDisk` and `TestDeletedRowsLeaveWithinThePurgePeriod`.
 
-**Still loose.** `TestHistoriesThatTheCheckerShouldReject` has a history for each. A read from an empty store says nothing of a delete, and a history does not say which merge a cancelled job was of, so those two need more to be recorded.
+**Still loose.** `TestHistoriesThatTheCheckerShouldReject` has a history for each. A history does not say which merge a cancelled job was of, so that needs more to be recorded.

@@ -249,6 +249,39 @@ func TestEachRuleFires(t *testing.T) {
 		}},
 		{9, "late job start", func(s *script) { s.mergeAfterRemoval(2, 0) }},
 		{9, "late job start", func(s *script) { s.mergeAfterRemoval(1, 1100*time.Millisecond) }},
+		{11, "deleted without the delay", func(s *script) { // With no deletes recorded, a listed file is missed while the store is empty.
+			a := s.ingest()
+			s.list(a)
+			s.lasting(time.Second, func() { s.fault(&Fault{Effect: Effect_EFFECT_STORE_LOSS}) })
+			s.now -= time.Second / 2
+			s.record(true, &Event_Object{&Object{Access: Access_ACCESS_MISSING, Path: pathOf(a)}})
+			s.now += time.Second
+			s.record(true, &Event_Inventory{&Inventory{Paths: []string{pathOf(s.merge(a))}}}) // It went without the delay.
+		}},
+		{14, "too much rewriting", func(s *script) { // A cell with a short purge period is rewritten a hundred times.
+			s.spec.Policy.PurgeMs = 3_600_000
+			r := s.ingest()
+			for range 100 {
+				r = s.merge(r)
+			}
+			s.list(r)
+			s.record(true, &Event_Inventory{&Inventory{Settled: true, Paths: []string{pathOf(r)}}})
+		}},
+		{9, "late job start", func(s *script) { // Three failovers put a start off by six seconds.
+			a, b := s.ingest(), s.ingest()
+			for range 3 {
+				s.fault(&Fault{Effect: Effect_EFFECT_FAILOVER})
+			}
+			s.now -= 2 * s.callTime
+			s.idleBeside(6 * time.Second)
+			s.merge(a, b)
+		}},
+		{9, "late job start", func(s *script) { // A purge starts a minute after its period.
+			s.spec.Policy.PurgeMs = 1000
+			a := s.ingestKeys("a=")
+			s.idleBeside(time.Minute)
+			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{a}})
+		}},
 		{10, "slow commits", func(s *script) {
 			for i := range 100 {
 				l := s.poll(s.ingest())

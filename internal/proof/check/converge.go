@@ -73,7 +73,7 @@ func (c *Checker) checkShape(t *table, in *cell, runs []shownRun, oldest bool) {
 // checkRewriting bounds the bytes that were merged in a cell, by a logarithm of what it received. A byte may be
 // rewritten each time that its run grows by half, and a merge in parts may cut it first.
 func (c *Checker) checkRewriting(t *table, in *cell) {
-	if t.name.altered != never || t.purgesSoon() || len(in.ingested) == 0 {
+	if t.name.altered != never || len(in.ingested) == 0 {
 		return
 	}
 	var received, merged uint64
@@ -91,6 +91,11 @@ func (c *Checker) checkRewriting(t *table, in *cell) {
 	times := 1 + math.Log(float64(received)/float64(smallest))/math.Log(1.5)
 	if t.newestWins() {
 		times += 5 // Newer runs of a quarter its size may have the oldest rewritten.
+	}
+	if t.purgesSoon() {
+		// A purge may rewrite the cell, but needs a new delete, and comes only once in a period or after a clock's jump.
+		periods := (t.lastWhole.received - in.ingested[0].lease.result.first.sent) / (t.purgePeriod() * 9 / 10)
+		times += float64(min(len(in.ingested), int(periods)+len(c.jumps)))
 	}
 	if limit := 2 * times; float64(merged) > limit*float64(received) {
 		c.violate(14, "too much rewriting", by(t.lastWhole.stamp), "cell %v of %v received %d bytes, and %d were merged", *in.key, t, received, merged)

@@ -10,8 +10,8 @@ const defaultQuiet = 10 * time.Minute
 
 // A cellPast indexes what happened to one cell, so that timing a job does not take a pass over all of that.
 type cellPast struct {
-	// The commits of ingests, the ends of waits for quiet, and the ends of attempts.
-	ingests, quiet, ends timeline
+	// The commits of ingests, the ends of waits for quiet and for a purge, and the ends of attempts.
+	ingests, quiet, purges, ends timeline
 	// These hold the ingested runs in the order in which the cell numbers them; byVersion leaves open the order within
 	// a version. Each is nil if the history does not show that order.
 	byPosition, byVersion []*arrival
@@ -27,7 +27,7 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 	if in.past != nil {
 		return in.past
 	}
-	p := &cellPast{quiet: c.quietTimes(t, in), numberedUntil: cmp.Or(t.name.submitted[in.key], never), dividedFrom: t.name.replanned}
+	p := &cellPast{quiet: c.quietTimes(t, in), purges: c.purgeTimes(t, in), numberedUntil: cmp.Or(t.name.submitted[in.key], never), dividedFrom: t.name.replanned}
 	in.past = p
 	var bytes uint64
 	for _, a := range in.ingested {
@@ -102,13 +102,7 @@ func (c *Checker) endOf(l *lease) (from time.Duration, end moment) {
 func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 	quiet := cmp.Or(millis(t.spec.GetPolicy().GetQuietMs()), defaultQuiet)
 	for i, a := range in.ingested {
-		from := a.lease.result.first.sent + quiet - rounding
-		// No cap holds for the clock that ages runs, so any jump may end the wait.
-		for _, jump := range c.jumps {
-			if a.lease.result.first.sent <= jump.received {
-				from = min(from, jump.sent)
-			}
-		}
+		from := c.agedFrom(a, quiet)
 		// An own planner's job may merge the newest run into an older one's place, which leaves this one the newest.
 		from = max(from, min(in.supersededUntil(i, from), cmp.Or(t.name.submitted[in.key], never)))
 		if from != never {
@@ -117,6 +111,31 @@ func (c *Checker) quietTimes(t *table, in *cell) (times timeline) {
 	}
 	times.seal()
 	return times
+}
+
+// purgeTimes returns the moments at which a cell's tombstones may have become due, at nine tenths of the period.
+func (c *Checker) purgeTimes(t *table, in *cell) (times timeline) {
+	if !t.purgesSoon() {
+		return nil
+	}
+	due := t.purgePeriod() * 9 / 10
+	for _, a := range in.ingested {
+		times.add(c.agedFrom(a, due), moment{a.lease.acknowledged, a.lease.acknowledged.received + due}, nil)
+	}
+	times.seal()
+	return times
+}
+
+// agedFrom returns the first moment at which a run can have had an age.
+func (c *Checker) agedFrom(a *arrival, age time.Duration) time.Duration {
+	from := a.lease.result.first.sent + age - rounding
+	// No cap holds for the clock that ages runs, so any jump may end the wait.
+	for _, jump := range c.jumps {
+		if a.lease.result.first.sent <= jump.received {
+			from = min(from, jump.sent)
+		}
+	}
+	return from
 }
 
 // supersededUntil returns until when a cell surely had a run that came after its i-th, and before a time. The wait for

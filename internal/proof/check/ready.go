@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -15,7 +16,7 @@ const defaultPurge = 24 * time.Hour
 // readySince returns a time by which a job was possible. That is never if the history does not show one.
 func (c *Checker) readySince(l *lease) moment {
 	unknown := moment{at: never}
-	if l.attempt != 1 || l.replacement || l.mayBePurge() {
+	if l.attempt != 1 || l.replacement {
 		return unknown
 	}
 	var ready moment
@@ -36,9 +37,10 @@ func (c *Checker) readySince(l *lease) moment {
 		upTo = ^uint64(0)
 		past.ingests.advance(&ready, l.merge.began, nil)
 		c.advanceToQuiet(&ready, l.table, past, l.merge.began)
+		past.purges.advance(&ready, l.merge.began, nil)
 		past.ends.advance(&ready, l.merge.began, nil)
 		past.ends.advance(&ready, granted, func(other *lease) bool { return other.merge == l.merge })
-	case past.isFullBlock(l):
+	case past.isFullBlock(l) && !l.mayBePurge():
 		// It waits for nothing, unless a merge in parts held its runs and left them as they were. A merge that was
 		// given up may have held older runs than its failing part shows.
 		past.ends.advance(&ready, granted, func(other *lease) bool {
@@ -48,6 +50,7 @@ func (c *Checker) readySince(l *lease) moment {
 		// A quiet cell merges only once no job holds any of its runs.
 		inputsCame := ready.at
 		c.advanceToQuiet(&ready, l.table, past, granted)
+		past.purges.advance(&ready, granted, nil)
 		if ready.at > inputsCame {
 			upTo = ^uint64(0)
 		}
@@ -128,7 +131,8 @@ func (l *lease) mayBePurge() bool {
 }
 
 // purgesSoon reports whether a table's purges may come within a history.
-func (t *table) purgesSoon() bool {
-	period := millis(t.spec.GetPolicy().GetPurgeMs())
-	return t.newestWins() && period != 0 && period < defaultPurge
+func (t *table) purgesSoon() bool { return t.newestWins() && t.purgePeriod() < defaultPurge }
+
+func (t *table) purgePeriod() time.Duration {
+	return cmp.Or(millis(t.spec.GetPolicy().GetPurgeMs()), defaultPurge)
 }

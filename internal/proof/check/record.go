@@ -98,7 +98,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Object:
 		c.addObject(at, what.Object)
 	case *Event_Inventory:
-		c.inventories = append(c.inventories, inventory{at, what.Inventory.GetPaths(), what.Inventory.GetSettled(), what.Inventory.GetCutting()})
+		c.addInventory(at, what.Inventory)
 	case *Event_Fault:
 		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget(), what.Fault.GetRolledBack()}
 		c.faults = append(c.faults, f)

@@ -39,7 +39,16 @@ type removal struct {
 type inventory struct {
 	stamp
 	paths            []string
+	stored           map[string]bool
 	settled, cutting bool
+}
+
+func (c *Checker) addInventory(at stamp, e *Inventory) {
+	stored := make(map[string]bool, len(e.GetPaths()))
+	for _, path := range e.GetPaths() {
+		stored[path] = true
+	}
+	c.inventories = append(c.inventories, inventory{at, e.GetPaths(), stored, e.GetSettled(), e.GetCutting()})
 }
 
 // A need is a listing's claim on its files.
@@ -119,7 +128,12 @@ func (c *Checker) issuer(path string) *lease {
 func (c *Checker) checkStore() {
 	for _, r := range c.removals {
 		if r.inferred && c.mayHaveBeenHidden(r) {
-			continue
+			// If the object never came back, it was gone by the inventory at the latest.
+			i := slices.IndexFunc(c.inventories, func(inv inventory) bool { return inv.sent > r.received && !inv.stored[r.object.path] })
+			if i < 0 {
+				continue
+			}
+			r.stamp, r.at = c.inventories[i].stamp, c.inventories[i].received
 		}
 		c.verified("deletes")
 		c.checkRemoval(r)
@@ -192,10 +206,8 @@ func (f *file) replacedFrom() time.Duration {
 }
 
 func (c *Checker) checkInventory(inv inventory) {
-	stored := make(map[string]bool, len(inv.paths))
 	for _, path := range inv.paths {
 		c.verified("stored objects")
-		stored[path] = true
 		l := c.issuer(path)
 		if l == nil {
 			continue
@@ -216,7 +228,7 @@ func (c *Checker) checkInventory(inv inventory) {
 			continue
 		}
 		for _, f := range l.result.files {
-			if !stored[f.object.path] && f.replacedFrom() == never {
+			if !inv.stored[f.object.path] && f.replacedFrom() == never {
 				c.violate(11, "live file missing", by(l.result.first, inv.stamp), "%s is live, and is not in the store", f.object.path)
 			}
 		}

@@ -66,19 +66,31 @@ func (c *Checker) earliest(d deadline) time.Duration {
 	return end
 }
 
-// count returns how many faults with one of the effects touch a lease's shard between two times.
-func (c *Checker) count(l *lease, from, to time.Duration, effects ...Effect) int {
-	n := 0
-	for _, f := range c.faults {
-		if f.sent <= to && f.received >= from && slices.Contains(effects, f.effect) && (f.shard == nil || *f.shard == l.token.shard) {
-			n++
-		}
-	}
-	return n
+// touches reports whether a fault with one of the effects touches a lease's shard between two times.
+func (f fault) touches(l *lease, from, to time.Duration, effects ...Effect) bool {
+	return f.sent <= to && f.received >= from && slices.Contains(effects, f.effect) && (f.shard == nil || *f.shard == l.token.shard)
 }
 
 func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bool {
-	return c.count(l, from, to, effects...) > 0
+	return slices.ContainsFunc(c.faults, func(f fault) bool { return f.touches(l, from, to, effects...) })
+}
+
+// allowanceForFailovers returns how long the failovers between two times may delay a lease's shard. Each takes its
+// allowance from its own time and what directly follows, so those that come together share one.
+func (c *Checker) allowanceForFailovers(l *lease, from, to time.Duration) time.Duration {
+	var failovers []stamp
+	for _, f := range c.faults {
+		if f.touches(l, from, to, Effect_EFFECT_FAILOVER) {
+			failovers = append(failovers, f.stamp)
+		}
+	}
+	slices.SortFunc(failovers, func(a, b stamp) int { return cmp.Compare(a.sent, b.sent) })
+	var covered, until time.Duration
+	for _, f := range failovers {
+		end := min(f.received, to) + failoverAllowance
+		covered, until = covered+max(0, end-max(f.sent, until)), max(until, end)
+	}
+	return min(covered, failoverAllowance*time.Duration(len(failovers)))
 }
 
 // clientFailedFrom returns the start of the first fault that hit a client between two times, or never. A fault that
@@ -211,7 +223,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 	// Failovers stop the lease clock, so they count from the start of the wait.
 	bound := due + startBound
 	for grown := true; grown; {
-		longer := due + startBound + failoverAllowance*time.Duration(c.count(l, cause.sent, bound, Effect_EFFECT_FAILOVER))
+		longer := due + startBound + c.allowanceForFailovers(l, cause.sent, bound)
 		bound, grown = longer, longer > bound
 	}
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
