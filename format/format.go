@@ -25,6 +25,8 @@ type Row struct {
 	// Older is set by a Reader to say that if the previous row of its file has the same key, this is an older version,
 	// which a newest-wins table counts as overwritten. Any other repeated key is damage in such a table.
 	Older bool
+	// Origin is for a Reader to tell its own format's Writer about the row's file. A merge passes it on.
+	Origin any
 }
 
 // Hash is what the row adds to a file's digest. Digests are stored, so it must never change.

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/quarrystone/tamp/format"
 )
 
@@ -36,7 +33,7 @@ func (c compression) profile() string {
 }
 
 const (
-	usualBloomBits = 10
+	usualBloomBits, maxBloomBits = 10, 64
 	// In a file with fewer rows, rounding hides how many bits its filter gave each key.
 	minRowsToMeasureBloom = 2000
 )
@@ -47,9 +44,6 @@ type choices struct {
 	mu          sync.Mutex
 	compression compression
 	bloomBits   int
-	// prefixBloom is set once a filter has denied one of its file's keys. Its engine filters by a prefix of each
-	// key, and a filter of whole keys would hide rows from that engine. Having none is always right.
-	prefixBloom bool
 	// These say whose formats the inputs have.
 	fromRocksDB, fromPebble bool
 }
@@ -62,17 +56,26 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 		if err != nil {
 			return nil, errors.Join(err, rows.Close())
 		}
-		rows = &bloomChecker{Reader: rows, filter: filter, choices: c}
-		bits = usualBloomBits
-		if t.rows >= minRowsToMeasureBloom {
-			bits = int(min(max((8*t.bloom.Length+t.rows/2)/t.rows, 1), 64))
+		if !t.byEngine && t.filterBits == 0 {
+			filter = nil // An older merge entered only whole keys.
 		}
+		rows, bits = &filteredReader{rows, &inputFilter{filter}}, t.bitsPerKey()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.compression, c.bloomBits = max(c.compression, compressionOf(t.compression)), max(c.bloomBits, bits)
 	c.fromRocksDB, c.fromPebble = c.fromRocksDB || t.version == 0, c.fromPebble || t.version != 0
 	return rows, nil
+}
+
+func (t *table) bitsPerKey() int {
+	switch {
+	case t.filterBits > 0:
+		return int(min(t.filterBits, maxBloomBits))
+	case t.rows >= minRowsToMeasureBloom:
+		return int(min(max((8*t.bloom.Length+t.rows/2)/t.rows, 1), maxBloomBits))
+	}
+	return usualBloomBits
 }
 
 // magic ends a new file. RocksDB opens only files with its own, whose layout is the same. A database of Pebble ingests only those with Pebble's.
@@ -85,7 +88,7 @@ func (c *choices) magic() string {
 	return pebbleMagic
 }
 
-// forOutput returns the compression of a new file, and its filter's bits for each key, or 0 for no filter.
+// forOutput returns the compression of a new block, and a filter's bits for each entry, or 0 for no filter. They grow as inputs are opened.
 func (c *choices) forOutput() (method compression, bloomBits int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -93,25 +96,5 @@ func (c *choices) forOutput() (method compression, bloomBits int) {
 	if method == unknownCompression {
 		method = snappyCompression
 	}
-	if c.prefixBloom {
-		return method, 0
-	}
 	return method, c.bloomBits
-}
-
-// A bloomChecker looks each of a file's keys up in the file's own filter.
-type bloomChecker struct {
-	format.Reader
-	filter  []byte
-	choices *choices
-}
-
-func (b *bloomChecker) Next(row *format.Row) error {
-	err := b.Reader.Next(row)
-	if err == nil && !bloom.FilterPolicy(usualBloomBits).MayContain(sstable.TableFilter, b.filter, row.Key) {
-		b.choices.mu.Lock()
-		b.choices.prefixBloom = true
-		b.choices.mu.Unlock()
-	}
-	return err
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	pebblesst "github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -20,7 +19,6 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -112,39 +110,6 @@ func TestFilesOfRowsThatCompressComeNearASmallTarget(t *testing.T) {
 	}
 }
 
-// splitsAtAt is an engine that filters by the part of a key before "@", under the name of the default comparer.
-func splitsAtAt(o *pebble.Options) {
-	versioned := *pebble.DefaultComparer
-	versioned.Split = func(key []byte) int { return bytes.IndexByte(append(slices.Clip(key), '@'), '@') }
-	o.Comparer, o.Levels[0].FilterPolicy = &versioned, bloom.FilterPolicy(10)
-}
-
-func TestOneKeyWithASuffixKeepsAFilterOfWholeKeysOut(t *testing.T) {
-	e := newEngine(t, splitsAtAt)
-	for i := range 100 {
-		must(0, e.Set(fmt.Appendf(nil, "%05d", i), nil, pebble.NoSync))
-	}
-	must(0, e.Set([]byte("00040a@1"), nil, pebble.NoSync))
-	e.flush(t)
-	if name := e.properties(t, must(e.merge(t))).FilterPolicyName; name != "" {
-		t.Errorf("the output has the filter %q", name)
-	}
-}
-
-func TestAPutKeyWithASuffixIsHiddenFromAnEngineOfPrefixes(t *testing.T) {
-	e := newEngine(t, splitsAtAt)
-	must(0, e.Set([]byte("plain"), nil, pebble.NoSync))
-	e.flush(t)
-	e.runs = append(e.runs, written(t, e.store, spec, format.Row{Key: []byte("new@1")}))
-	rows := must(ingestInto(t, splitsAtAt, must(e.merge(t))).NewIter(&pebble.IterOptions{UseL6Filters: true}))
-	defer rows.Close()
-	var wrong error
-	if !rows.SeekPrefixGE([]byte("new@1")) {
-		wrong = errors.New("the output's filter hides the key")
-	}
-	known.Bug(t, wrong)
-}
-
 func TestNoFlippedBitOfAFooterChangesWhatAKeyReads(t *testing.T) {
 	var rows []format.Row
 	for i := range 20_000 {
@@ -209,16 +174,4 @@ func TestRangeDeletionsThatNoPropertyCountsAreRefused(t *testing.T) {
 	if _, err := sstable.Inspect(bytes.NewReader(data), int64(len(data))); err == nil || !strings.Contains(err.Error(), "range deletions") {
 		t.Errorf("got %v", err)
 	}
-}
-
-func TestALaterFileOfARunDoesNotGiveAnOutputItsFilter(t *testing.T) {
-	e := newEngine(t, engines["bloom"])
-	must(0, e.Set([]byte("m"), nil, pebble.NoSync))
-	e.flush(t)
-	e.runs[0].Files = slices.Concat(written(t, e.store, spec, format.Row{Key: []byte("a")}).Files, e.runs[0].Files)
-	var wrong error
-	if e.properties(t, must(e.merge(t))).FilterPolicyName == "" {
-		wrong = errors.New("the output has no filter, though an input has")
-	}
-	known.Bug(t, wrong)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/quarrystone/tamp/format"
 )
@@ -81,11 +82,28 @@ type readable struct {
 }
 
 func (r *readable) ReadAt(_ context.Context, p []byte, offset int64) error {
-	// Pebble has taken this buffer already, and takes another to decompress it.
-	if err := r.table.hold(2 * len(p)); err != nil {
+	// Pebble has taken this buffer already, but has not touched it.
+	if err := r.table.hold(len(p)); err != nil {
 		return err
 	}
-	return r.table.readAt(p, offset)
+	if err := r.table.readAt(p, offset); err != nil {
+		return err
+	}
+	// Each read but the footer's is of one block, and Pebble takes another buffer to decompress that.
+	if offset+int64(len(p)) == r.table.size {
+		return nil
+	}
+	at := block.Handle{Offset: uint64(offset), Length: uint64(len(p) - block.TrailerLen)}
+	switch method := block.CompressionIndicator(p[at.Length]); method {
+	case block.SnappyCompressionIndicator, block.ZstdCompressionIndicator, block.MinLZCompressionIndicator:
+		// Damage is left for Pebble to report.
+		n, err := block.DecompressedLen(method, p[:at.Length])
+		if err == nil && len(p)+n > maxPooledBytes && block.ValidateChecksum(r.table.checksum, p, at) == nil {
+			return r.table.hold(len(p) + n)
+		}
+	default:
+	}
+	return nil
 }
 
 func (r *readable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle { return &r.handle }

@@ -123,7 +123,7 @@ func (r *rowReader) Next(row *format.Row) error {
 		value = value[1:]
 	}
 	// An sstable keeps a key's versions newest first.
-	row.Key, row.Value, row.Deleted, row.Older = key[:end], value, deleted, true
+	row.Key, row.Value, row.Deleted, row.Older, row.Origin = key[:end], value, deleted, true, nil
 	return nil
 }
 

@@ -39,6 +39,8 @@ const (
 	bloomPolicy    = "rocksdb.BuiltinBloomFilter"
 	bloomName      = "fullfilter." + bloomPolicy
 	twoLevelIndex  = 2
+	// filterBitsName is the property of an [outputFilter]: its bits for each entry.
+	filterBitsName = "tamp.filter.bits"
 )
 
 // A table is an open file, with what its footer and its properties say of it.
@@ -54,6 +56,7 @@ type table struct {
 	index, bloom block.Handle
 
 	rows        uint64
+	filterBits  uint64
 	compression string
 	merger      string
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
@@ -198,6 +201,8 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.byEngine = true
 	case "rocksdb.deleted.keys":
 		t.hasTombstones = number > 0
+	case filterBitsName:
+		t.filterBits = number
 	case "rocksdb.num.entries":
 		t.rows = number
 	case "rocksdb.compression":

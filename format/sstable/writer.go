@@ -9,8 +9,6 @@ import (
 	"math"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -39,15 +37,16 @@ type writer struct {
 	file   io.Writer
 	codec  *codec
 	method compression
-	// filter is nil if the file gets none.
-	filter  sstable.FilterWriter
+	// filter is nil until an input has one.
+	filter  *outputFilter
 	written uint64
 	err     error
 
 	// trailer is that of the last row.
-	trailer                            uint64
-	blocks, rows, keyBytes, valueBytes uint64
-	tombstones, tombstoneKeyBytes      uint64
+	trailer                       uint64
+	blocks                        []block.Handle
+	rows, keyBytes, valueBytes    uint64
+	tombstones, tombstoneKeyBytes uint64
 }
 
 type writeBuffers struct {
@@ -61,12 +60,33 @@ func newWriter(file io.Writer, c *codec) *writer {
 	w := &writer{writeBuffers: writeBufferPool.Get().(*writeBuffers), file: file, codec: c}
 	w.data.start(rowsPerRestart)
 	w.index.start(1)
-	var bloomBits int
-	w.method, bloomBits = c.inputs.forOutput()
-	if bloomBits > 0 {
-		w.filter = bloom.FilterPolicy(bloomBits).NewWriter(sstable.TableFilter)
+	if _, bits := c.inputs.forOutput(); bits > 0 {
+		w.filter = newOutputFilter(bits)
 	}
 	return w
+}
+
+// startFilterLate reads the keys so far again. A run's later files are opened only once the merge has come to them.
+func (w *writer) startFilterLate() error {
+	_, bits := w.codec.inputs.forOutput()
+	file, canRead := w.file.(io.ReaderAt)
+	if bits == 0 || !canRead {
+		return nil
+	}
+	w.filter = newOutputFilter(bits)
+	if len(w.data.bytes) > 0 {
+		w.endDataBlock()
+	}
+	soFar := &table{file: file, size: int64(w.written), checksum: block.ChecksumTypeCRC32c, version: writtenVersion}
+	rows := &rowReader{table: soFar, buffer: new(blockBuffer), blocks: w.blocks}
+	for row := new(format.Row); w.err == nil; w.filter.add(row.Key, nil) {
+		if err := rows.Next(row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *writer) Add(row *format.Row) error {
@@ -78,6 +98,10 @@ func (w *writer) Add(row *format.Row) error {
 			w.data.setLastTrailer(w.trailer)
 		}
 		sequence = w.trailer>>8 - 1
+	}
+	from, _ := row.Origin.(*inputFilter)
+	if from != nil && w.filter == nil {
+		w.err = cmp.Or(w.startFilterLate(), w.err)
 	}
 	if open := len(w.data.bytes); open >= w.codec.blockBytes || open > 0 && open+len(row.Value) > maxPooledBytes {
 		w.endDataBlock()
@@ -91,7 +115,7 @@ func (w *writer) Add(row *format.Row) error {
 	}
 	w.data.add(row.Key, trailerBytes, w.trailer, value)
 	if w.filter != nil {
-		w.filter.AddKey(row.Key)
+		w.filter.add(row.Key, from)
 	}
 	w.rows++
 	w.keyBytes += uint64(len(row.Key) + trailerBytes)
@@ -101,13 +125,16 @@ func (w *writer) Add(row *format.Row) error {
 
 // endDataBlock writes the block, and enters it in the index under its last key.
 func (w *writer) endDataBlock() {
+	w.method, _ = w.codec.inputs.forOutput()
 	handle := w.writeBlock(w.data.finish(), w.method)
 	w.index.add(w.data.lastKey, trailerBytes, w.trailer, appendHandle(nil, handle))
 	w.data.start(rowsPerRestart)
-	w.blocks++
+	w.blocks = append(w.blocks, handle)
 }
 
-func (w *writer) Size() uint64 { return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)) }
+func (w *writer) Size() uint64 {
+	return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)+w.filter.size())
+}
 
 var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false)) // It fails only for bad options.
@@ -158,14 +185,13 @@ func (w *writer) Close() error {
 	if w.writeBuffers == nil {
 		return w.err
 	}
-	if len(w.data.bytes) > 0 || w.blocks == 0 {
+	if len(w.data.bytes) > 0 || len(w.blocks) == 0 {
 		w.endDataBlock()
 	}
 	dataBytes := w.written
 	var filter block.Handle
-	// The inputs may have shown, since this file began, that their filters were not of whole keys.
-	if _, bloomBits := w.codec.inputs.forOutput(); w.filter != nil && bloomBits > 0 && w.rows > 0 {
-		filter = w.writeBlock(w.filter.Finish(nil), noCompression)
+	if w.filter.size() > 0 {
+		filter = w.writeBlock(w.filter.writer.Finish(nil), noCompression)
 	}
 	plainIndex := w.index.finish()
 	index := w.writeBlock(plainIndex, w.method)
@@ -211,9 +237,12 @@ func (w *writer) properties(dataBytes, filterBytes, indexBytes uint64) []byte {
 	number("rocksdb.filter.size", filterBytes)
 	number("rocksdb.index.size", indexBytes)
 	text("rocksdb.merge.operator", anyMerger)
-	number("rocksdb.num.data.blocks", w.blocks)
+	number("rocksdb.num.data.blocks", uint64(len(w.blocks)))
 	number("rocksdb.num.entries", w.rows)
 	number("rocksdb.raw.key.size", w.keyBytes)
 	number("rocksdb.raw.value.size", w.valueBytes)
+	if filterBytes > 0 {
+		number(filterBitsName, uint64(w.filter.bits))
+	}
 	return w.data.finish()
 }

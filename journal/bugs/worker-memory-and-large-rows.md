@@ -10,4 +10,4 @@
 
 **A second try.** A model then tested the fix on the real programs. Twelve jobs at once took 960 MiB under a limit of 400, since each kept its buffers while it waited for more. Now only one merge at a time may hold over 4 MiB of large blocks (`TestOneMergeAtATimeHoldsLargeBlocks`), so such merges no longer run side by side in one worker. Waiting for the difference alone could deadlock behind a larger job in the queue.
 
-**Left.** Pebble's reader, which takes its newer layouts, asks only after it has taken a block's first buffer, and by the stored size.
+**A third.** Pebble's reader, which takes its newer layouts, asked by a block's stored size, so rows that compress well went uncounted. It now reads the plain size from the block (`TestLargeRowsInPebblesNewestLayoutCountByTheirPlainSize`).
