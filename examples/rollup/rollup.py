@@ -24,7 +24,8 @@ def roll_up(client: tamp.Client, day: int) -> int:
         with client.snapshot("samples", min_window=day, max_window=day + DAY_SECONDS - 1) as read, read.duckdb() as db:
             rows = db.sql(DOWNSAMPLE).to_arrow_table().cast(SCHEMA)
             try:
-                client.replace(read, rows, window=day)
+                # Retention drops a window once its own hour is old enough, so the day goes to its last.
+                client.replace(read, rows, window=day + DAY_SECONDS - 3600)
                 return conflicts
             except tamp.ConflictError:
                 conflicts += 1

@@ -102,9 +102,13 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		for _, t := range tables {
 			fresh += filesIn(t.fresh)
+			// Whoever edits a folder's manifest has chosen its order.
+			if err == nil && t.Folder && (!c.Edited || inspected != nil) {
+				err = t.checkNewest(ctx, conn)
+			}
 		}
 		if err == nil && inspected != nil {
-			tables[0].spec, err = inspected, c.checkNewest(ctx, conn, tables[0])
+			tables[0].spec = inspected
 		} else if err == nil && c.CheckStore && conn.hasStore() {
 			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "checked in the store", fresh))
 		}

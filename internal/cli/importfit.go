@@ -62,18 +62,32 @@ func (t *importing) checkFit(ctx context.Context, conn *connection) error {
 			spare[cellOf(run)] += sign * rowsIn(run)
 		}
 	}
+	namesAll, err := t.namesAllImported(ctx, conn)
+	if err != nil {
+		return err
+	}
 	return eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		expired := t.Retention != nil && run.Window < t.Retention.Cutoff
+		// Nothing says which imported runs a merge here has taken in, so none may be missing.
+		isOwn := slices.ContainsFunc(run.Files, conn.isOwn)
 		// A table that has been written to takes no new run, so a manifest that adds none is all that meets its own files.
-		if expired || len(t.fresh) == 0 && slices.ContainsFunc(run.Files, conn.isOwn) {
+		if expired || isOwn && namesAll && len(t.fresh) == 0 {
 			return nil
 		}
-		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 {
+		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 && (namesAll || !isOwn) {
 			return nil
 		}
-		return fmt.Errorf("table %q has rows in partition %q and window %d that this export does not name. They may have been merged or removed since an earlier export, "+
+		return fmt.Errorf("table %q may have rows in partition %q and window %d that this export does not name. They may have been merged or removed since an earlier export, "+
 			"and would then count twice or come back: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
 	})
+}
+
+// namesAllImported reports whether the manifest has every run that was ever imported into the table.
+func (t *importing) namesAllImported(ctx context.Context, conn *connection) (bool, error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: true})
+	return judged.GetTable().GetImportedRuns() <= uint64(len(t.Runs)-len(t.fresh)), err
 }
 
 func (c *connection) isOwn(f *tampv1.File) bool {
@@ -88,8 +102,8 @@ func rowsIn(run *tampv1.Run) (rows int64) {
 }
 
 // checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.
-func (f prefixFlags) checkNewest(ctx context.Context, conn *connection, t *importing) error {
-	if len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
+	if t.id == 0 || len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil
 	}
 	firstName := map[catalog.Cell]string{}
@@ -100,7 +114,7 @@ func (f prefixFlags) checkNewest(ctx context.Context, conn *connection, t *impor
 	rivals := map[catalog.Cell][]*tampv1.File{}
 	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		for _, file := range run.Files {
-			if !f.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cellOf(run)]) > 0 {
+			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cellOf(run)]) > 0 {
 				rivals[cellOf(run)] = append(rivals[cellOf(run)], file)
 			}
 		}
@@ -126,7 +140,7 @@ func (f prefixFlags) checkNewest(ctx context.Context, conn *connection, t *impor
 		file, files, reach := run.Files[0], rivals[cellOf(run)], furthest[cellOf(run)]
 		n := sort.Search(len(files), func(i int) bool { return bytes.Compare(files[i].MinKey, file.MaxKey) > 0 })
 		if n > 0 && bytes.Compare(reach[n-1].MaxKey, file.MinKey) >= 0 {
-			return fmt.Errorf("%q may share keys with %q, which the table already has, and would count as newer. If their names say so, add --newest-by-name. "+
+			return fmt.Errorf("%q may share keys with %q, which the table already has, and would count as newer. If their names say so, add --newest-by-name to --prefix. "+
 				"Otherwise import the older files first, or write a manifest", file.Path, reach[n-1].Path)
 		}
 	}

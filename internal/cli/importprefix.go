@@ -81,7 +81,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 			return nil, err
 		}
 	}
-	w := manifest.NewFolderWriter(to)
+	w := manifest.NewFolderWriter(to, f.NewestByName)
 	_ = w.Table(&tampv1.Table{Spec: table.Spec}, nil) // Finish returns the first error.
 	for _, run := range runs {
 		_ = w.Run(f.Table, run)

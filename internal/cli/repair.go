@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli/verify"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -75,7 +77,7 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 type tableReplaceFileCmd struct {
 	tableArg
 	Pairs []string `arg:"" name:"path-and-copy" anyBytes:"" help:"A bad file's path, then a local file with the same rows. Repeat both for each bad file of the run."`
-	Yes   bool     `short:"y" commandLineOnly:"" help:"Take a copy on your word, where no digest or checksum shows that it has the same rows."`
+	Yes   bool     `short:"y" commandLineOnly:"" help:"Take a copy on your word, where no digest or checksum shows that it has the same rows in the same order."`
 	connectFlags
 }
 
@@ -116,7 +118,16 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 			if err != nil {
 				return fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
 			}
-			if doubt := doubtAbout(table.Spec, old, files[i]); copies[old.Path] != "" && doubt != "" && !c.Yes {
+			if copies[old.Path] == "" || c.Yes {
+				continue
+			}
+			doubt := doubtAbout(table.Spec, old, files[i])
+			if doubt == "" {
+				if doubt, err = doubtAboutOrder(ctx, store, table.Spec, old, files[i]); err != nil {
+					return fmt.Errorf("nothing was changed: %w", err)
+				}
+			}
+			if doubt != "" {
 				return fmt.Errorf("nothing was changed: nothing shows that %s has the rows of %q, since %s. If you know that it has, add --yes",
 					copies[old.Path], old.Path, doubt)
 			}
@@ -187,10 +198,36 @@ func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
 		return ""
 	case old.Checksum == nil:
 		return "the old file has no digest that can be checked here, and no checksum"
-	case old.GetChecksum() != file.GetChecksum() || old.Bytes != file.Bytes:
+	case !sameBytes(old, file):
 		return "its bytes differ, and the old file has no digest that can be checked here"
 	}
 	return ""
+}
+
+func sameBytes(old, file *tampv1.File) bool {
+	return old.Checksum != nil && old.GetChecksum() == file.GetChecksum() && old.Bytes == file.Bytes
+}
+
+// doubtAboutOrder is for a copy that has the old file's digest, which is the same for its rows in any order.
+func doubtAboutOrder(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) (doubt string, _ error) {
+	if sameBytes(old, file) || spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+		return "", nil
+	}
+	f, err := formatOf(spec)
+	if err != nil {
+		return "", err
+	}
+	var lastKey []byte
+	var lastHash, rows uint64
+	err = format.Scan(ctx, store, f, spec, []*tampv1.Run{{Files: []*tampv1.File{file}}}, func(_ *tampv1.Run, row *format.Row) error {
+		hash := row.Hash()
+		if rows > 0 && hash != lastHash && bytes.Equal(row.Key, lastKey) {
+			doubt = "its bytes differ, and a digest does not show the order of rows with equal keys"
+		}
+		lastKey, lastHash, rows = append(lastKey[:0], row.Key...), hash, rows+1
+		return nil
+	})
+	return doubt, err
 }
 
 // checkCopy has only the size to go by in a format that is not built in.

@@ -9,3 +9,5 @@
 **Test.** `cmd/tamp/testdata/import.txtar`.
 
 **A second try.** A model then tested the fix on the real programs. It refused a folder with two partitions that had each gained a file, since names were compared with the first new one of the whole table. They are now compared within a cell.
+
+**A third.** A model saw, by reading, that `--print` and an import of its manifest skipped the comparison. The manifest now carries `--newest-by-name`, and its import compares, unless it is `--edited`.

@@ -39,7 +39,9 @@ type Line struct {
 	// Ends each line of an export: the CRC32C, in hex, of all lines so far, without their checks and line ends.
 	Check string `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
 	// Goes with a begin. The runs are those of one folder, and not all that their table has.
-	Folder        bool `protobuf:"varint,11,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder bool `protobuf:"varint,11,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Goes with folder. Of files that share keys, the one whose name sorts last is the newest.
+	NewestByName  bool `protobuf:"varint,12,opt,name=newest_by_name,json=newestByName,proto3" json:"newest_by_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Line) GetCheck() string {
 func (x *Line) GetFolder() bool {
 	if x != nil {
 		return x.Folder
+	}
+	return false
+}
+
+func (x *Line) GetNewestByName() bool {
+	if x != nil {
+		return x.NewestByName
 	}
 	return false
 }
@@ -348,7 +357,7 @@ var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xde\x02\n" +
+	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\x84\x03\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -361,7 +370,8 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x14\n" +
 	"\x05check\x18\n" +
 	" \x01(\tR\x05check\x12\x16\n" +
-	"\x06folder\x18\v \x01(\bR\x06folder\"\xd3\x03\n" +
+	"\x06folder\x18\v \x01(\bR\x06folder\x12$\n" +
+	"\x0enewest_by_name\x18\f \x01(\bR\fnewestByName\"\xd3\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +

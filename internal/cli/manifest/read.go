@@ -42,6 +42,8 @@ type Table struct {
 	Sequences []*tampv1.Sequence
 	// Whole is set if the manifest is an export, and so has all the runs that the table had.
 	Whole bool
+	// Folder is set if it was made from a folder's files, of which only their names, and only with NewestByName, say which is newer.
+	Folder, NewestByName bool
 	// The first that names the table.
 	Line int
 	// In the manifest's order.
@@ -70,8 +72,9 @@ type reader struct {
 	root   string
 	number int
 	// The line of a begin that has no end yet, or 0.
-	begun  int
-	folder bool
+	begun int
+	// begin is the last such line.
+	begin *Line
 	// checked is set between a begin and its end, if their lines must have the right checks.
 	checked, edited bool
 	check           runningCheck
@@ -192,7 +195,7 @@ func (r *reader) add(line *Line) error {
 	case r.begun != 0:
 		return r.cutShort()
 	default:
-		r.begun, r.folder = r.number, line.GetFolder()
+		r.begun, r.begin = r.number, line
 	}
 	return nil
 }
@@ -220,7 +223,10 @@ func (r *reader) table(name string) (*Table, error) {
 		if err := rules.CheckTableName(name); err != nil {
 			return nil, err
 		}
-		t = &Table{Name: name, Line: r.number, Whole: r.begun != 0 && !r.folder}
+		t = &Table{Name: name, Line: r.number}
+		if r.begun != 0 {
+			t.Whole, t.Folder, t.NewestByName = !r.begin.GetFolder(), r.begin.GetFolder(), r.begin.GetNewestByName()
+		}
 		r.byName[name], r.tables = t, append(r.tables, t)
 	}
 	return t, nil

@@ -26,16 +26,18 @@ type Writer struct {
 }
 
 // NewWriter begins a manifest of whole tables. Read refuses it unless Finish ends it.
-func NewWriter(to io.Writer) *Writer { return newWriter(to, false) }
+func NewWriter(to io.Writer) *Writer { return newWriter(to, &Line{Begin: version}) }
 
 // NewFolderWriter is NewWriter for the files of one folder.
-func NewFolderWriter(to io.Writer) *Writer { return newWriter(to, true) }
+func NewFolderWriter(to io.Writer, newestByName bool) *Writer {
+	return newWriter(to, &Line{Begin: version, Folder: true, NewestByName: newestByName})
+}
 
-func newWriter(to io.Writer, folder bool) *Writer {
+func newWriter(to io.Writer, begin *Line) *Writer {
 	w := &Writer{out: bufio.NewWriterSize(to, 64<<10)}
 	w.encoder = json.NewEncoder(&w.line)
 	w.encoder.SetEscapeHTML(false)
-	w.err = w.write(&Line{Begin: version, Folder: folder})
+	w.err = w.write(begin)
 	return w
 }
 

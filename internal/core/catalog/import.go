@@ -46,6 +46,9 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			return refusal
 		}
 		outcome.Table = t.Info()
+		if req.GetDryRun() {
+			outcome.Table.ImportedRuns = t.importedRuns
+		}
 	}
 	for i, run := range req.GetRuns() {
 		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {

@@ -387,6 +387,8 @@ type Table struct {
 	// The bytes that writers and merges have committed, since the table was made or came from the first release.
 	IngestedBytes uint64 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
 	MergedBytes   uint64 `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
+	// All the runs that imports have added, whatever became of them. Set only in the answer to a dry run of Import.
+	ImportedRuns  uint64 `protobuf:"varint,22,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *Table) GetIngestedBytes() uint64 {
 func (x *Table) GetMergedBytes() uint64 {
 	if x != nil {
 		return x.MergedBytes
+	}
+	return 0
+}
+
+func (x *Table) GetImportedRuns() uint64 {
+	if x != nil {
+		return x.ImportedRuns
 	}
 	return 0
 }
@@ -1292,7 +1301,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xfc\x06\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xa1\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1322,7 +1331,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\x12!\n" +
 	"\frunning_jobs\x18x \x01(\x04R\vrunningJobs\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
-	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\"|\n" +
+	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12#\n" +
+	"\rimported_runs\x18\x16 \x01(\x04R\fimportedRuns\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

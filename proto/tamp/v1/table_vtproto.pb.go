@@ -280,6 +280,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
+	if m.ImportedRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRuns))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnneededFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnneededFiles))
 		i--
@@ -1089,6 +1096,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.UnneededFiles != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnneededFiles))
+	}
+	if m.ImportedRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRuns))
 	}
 	if m.Incarnation != 0 {
 		n += 6
@@ -2215,6 +2225,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnneededFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRuns", wireType)
+			}
+			m.ImportedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRuns |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
