@@ -101,7 +101,8 @@ def main() -> None:
         for day in DAYS:
             roll_up(client, day)
         last = check.check()
-        assert [file.window for file in last.files] == [day + DAY_SECONDS - 3600 for day in DAYS], "rows would expire early"
+        last_hours = [day + DAY_SECONDS - 3600 for day in DAYS]
+        assert [file.window for file in last.files] == last_hours, "rows would expire early"
         assert sum(file.rows for file in last.files) == len(check._want) // 2, "a bucket has several rows"
         print("done", check.acknowledged)
 
