@@ -348,14 +348,16 @@ func (x *CatalogHeader) GetPromise() *DelayPromise {
 	return nil
 }
 
-// What followers may have been told of the delete delay.
+// What readers may have been told of the delete delay.
 type DelayPromise struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They may have been told the one that is now set.
 	Made bool `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
 	// An earlier one, which counts until this shard time.
-	OldDelayMs    uint64 `protobuf:"varint,2,opt,name=old_delay_ms,json=oldDelayMs,proto3" json:"old_delay_ms,omitempty"`
-	OldUntilMs    int64  `protobuf:"varint,3,opt,name=old_until_ms,json=oldUntilMs,proto3" json:"old_until_ms,omitempty"`
+	OldDelayMs uint64 `protobuf:"varint,2,opt,name=old_delay_ms,json=oldDelayMs,proto3" json:"old_delay_ms,omitempty"`
+	OldUntilMs int64  `protobuf:"varint,3,opt,name=old_until_ms,json=oldUntilMs,proto3" json:"old_until_ms,omitempty"`
+	// Holders of lost pins, and readers at level 1, may rely on the one that is now set until this shard time.
+	OwedUntilMs   int64 `protobuf:"varint,4,opt,name=owed_until_ms,json=owedUntilMs,proto3" json:"owed_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *DelayPromise) GetOldDelayMs() uint64 {
 func (x *DelayPromise) GetOldUntilMs() int64 {
 	if x != nil {
 		return x.OldUntilMs
+	}
+	return 0
+}
+
+func (x *DelayPromise) GetOwedUntilMs() int64 {
+	if x != nil {
+		return x.OwedUntilMs
 	}
 	return 0
 }
@@ -1972,13 +1981,14 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
 	"divergence\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x122\n" +
-	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromise\"f\n" +
+	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromise\"\x8a\x01\n" +
 	"\fDelayPromise\x12\x12\n" +
 	"\x04made\x18\x01 \x01(\bR\x04made\x12 \n" +
 	"\fold_delay_ms\x18\x02 \x01(\x04R\n" +
 	"oldDelayMs\x12 \n" +
 	"\fold_until_ms\x18\x03 \x01(\x03R\n" +
-	"oldUntilMs\"\x99\x01\n" +
+	"oldUntilMs\x12\"\n" +
+	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"\x99\x01\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +

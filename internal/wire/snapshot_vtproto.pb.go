@@ -366,6 +366,11 @@ func (m *DelayPromise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedUntilMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OldUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldUntilMs))
 		i--
@@ -1950,6 +1955,9 @@ func (m *DelayPromise) SizeVT() (n int) {
 	if m.OldUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldUntilMs))
 	}
+	if m.OwedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3470,6 +3478,25 @@ func (m *DelayPromise) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedUntilMs", wireType)
+			}
+			m.OwedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

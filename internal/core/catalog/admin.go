@@ -110,6 +110,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 		c.giveUp(m)
 	}
 	for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
+		c.noteLost(l)
 		c.closeLease(l, lateVerdict)
 	}
 	c.closeAllBlocks()

@@ -39,16 +39,20 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		// Going on would apply later entries by the wrong rules. Peers refuse such a node, so this is a last defence.
 		panic(fmt.Sprintf("the log rises to level %d, and this release knows only level %d: upgrade this node", next.Level, wire.Level))
 	}
+	rises := !c.AtLevel2() && next.Level >= wire.Level2
+	if rises {
+		c.oweDelay(c.timeMs) // Level 1 keeps no record of its readers.
+	}
 	if next.Settings != c.Settings() {
 		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
 			c.storeMoved()
 		}
-		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
+		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() && next.Level >= wire.Level2 {
 			c.keepPromise()
 		}
 		c.epoch++
 	}
-	if !c.AtLevel2() && next.Level >= wire.Level2 {
+	if rises {
 		c.cancelReordering()
 	}
 	c.cluster = next

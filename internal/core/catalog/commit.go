@@ -13,7 +13,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)
 	switch {
 	case l == nil:
-		return cmp.Or(earlier.answerTo(result), answer)
+		return cmp.Or(c.answerTo(earlier, result), answer)
 	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
 		return invalid("a pin has nothing to commit")
 	case result.Rare.GetFault() != "":

@@ -211,6 +211,7 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 		l.progress, l.progressMs = req.GetProgress(), c.timeMs
 	}
 	if c.timeMs-l.progressMs >= int64(limitMs) {
+		c.noteLost(l)
 		c.abandon(l, failure(reason))
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 	}
@@ -243,6 +244,7 @@ func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcom
 func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
 	if l := c.leases.find(req.GetCounter()); l != nil && l.deadlineMs <= c.timeMs {
 		c.totals.ExpiredLeases++
+		c.noteLost(l)
 		c.abandon(l, failure(expiryReason))
 	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {
 		c.closeBlock(b)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -80,6 +81,34 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	}
 	c.closeLease(l, v)
 	return v.outcome()
+}
+
+// repeatsCommit reports whether level 1 would call a result a duplicate under a new lease. That level keeps no fingerprint
+// of a duplicate, so a resend of one is judged again. A result without rows may not name its table, and then any will do.
+func (c *Catalog) repeatsCommit(req *wire.Result) bool {
+	if req.Rare.GetFault() != "" {
+		return false
+	}
+	summary := c.summaryOf(req)
+	repeatsIn := func(t *Table) bool {
+		p, _ := t.producers.Get(req.Producer)
+		if req.Sequence > p.sequence {
+			return false
+		}
+		difference, _ := p.compare(req.Sequence, summary)
+		return difference == ""
+	}
+	if id := cmp.Or(req.Table, TableID(req.Rare.GetReplace().GetTableId()), req.Token.Table); id != 0 {
+		t := c.tables.Get(id)
+		return t != nil && repeatsIn(t)
+	}
+	c.hiddenWork += c.tables.Len() / leasesPerWork
+	for t := range c.TablesAfter(0) {
+		if repeatsIn(t) {
+			return true
+		}
+	}
+	return false
 }
 
 // anyExpired reports whether some runs have one that retention would refuse. A writer leaves such a run out when it is told

@@ -131,6 +131,23 @@ func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
 	c.wantVerdict(t, "a replay of the next step", c.step(2, "a", withDigests(2)), duplicateKind)
 }
 
+func TestAResentDuplicateOfLevel1IsADuplicate(t *testing.T) {
+	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	c.wantVerdict(t, "a step", c.step(1, "a", withDigests(1)), committedKind)
+	c.wantVerdict(t, "an empty step", c.step(2, "", nil), committedKind)
+	replays := []*tampv1.CommitRequest{c.step(1, "a", withDigests(1)), c.step(2, "", nil)}
+	for _, level := range []uint32{wire.BaseLevel, wire.BaseLevel, wire.Level2} {
+		c.do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: level}}})
+		for _, replay := range replays {
+			c.wantVerdict(t, "a replay", replay, duplicateKind)
+			other := proto.CloneOf(replay)
+			other.Sequence++
+			c.wantVerdict(t, "the next step under its token", other, lateKind)
+		}
+	}
+}
+
 func TestAnImportRaisesASequenceThatOnlyImportsHaveSet(t *testing.T) {
 	c := newBackedUp()
 	raise := func(last uint64) *tampv1.Refusal {

@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"fmt"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -32,9 +34,13 @@ func (s *script) emptied(round string) {
 	s.do(`level: 2 extends {table: %d revision: %d} alter_table {table: %q format_options: "wider"}`, id, s.Table(name).Revision(), name)
 }
 
-// promises leaves a delete delay that followers were told, and an earlier one that they may still rely on.
+// promises leaves a delete delay that followers and a lost pin were told, and an earlier one that they may still rely on.
 func (s *script) promises() {
 	s.do(`promise_delay: true`)
 	s.do(`configure {settings {delete_delay_ms: %d}}`, s.Settings().GetDeleteDelayMs()-100)
 	s.do(`promise_delay: true`)
+	name, _ := s.create(fmt.Sprint("pinned-", s.Settings().GetRevision()), "")
+	pin := s.do(`pin {table: %q}`, name).GetLease()
+	expire := &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: pin.GetToken().GetCounter()}}}
+	s.applyAfter(leaseMs, expire)
 }

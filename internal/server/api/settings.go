@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -40,12 +41,15 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
+	if cluster.ChangesSettings(req.Settings) && (req.Settings.Revision == 0 || req.Settings.DeleteDelayMs != 0) {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {
 			return nil, err
 		}
-		req.Settings.Revision = seen.Revision
+		req.Settings.Revision = cmp.Or(req.Settings.Revision, seen.Revision)
+		if delay := req.Settings.DeleteDelayMs; delay != 0 && delay < seen.DeleteDelayMs {
+			change.Level = wire.Level2 // Level 1 would free files that readers were promised.
+		}
 	}
 	var before *tampv1.Settings
 	if req.GetSettings().GetStoreAccepted() != 0 {

@@ -76,7 +76,13 @@ func Dial(t testing.TB, address string, options ...grpc.DialOption) tampv1.TampC
 // Start runs a cluster of so many nodes, and returns once each reaches every shard's leader.
 func Start(t testing.TB, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: wire.ReleaseLevel}
+	return StartAtLevel(t, wire.ReleaseLevel, members, shards, replicas, settings)
+}
+
+// StartAtLevel is Start for a cluster that an earlier release may have made.
+func StartAtLevel(t testing.TB, level uint32, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
+	t.Helper()
+	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: level}
 	nodes := make([]*Node, members)
 	for i := range nodes {
 		nodes[i] = StartNode(t)
