@@ -26,6 +26,15 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.removeFile(runs[0])
 			s.renew(l, late)
 		}},
+		{"the quiet time stands still for an outage, and no longer", "late job start", func(s *script, excused bool) {
+			s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 10_000, 10
+			a, b := s.ingest(), s.ingest()
+			s.lasting(5*time.Second, func() { s.fault(&Fault{Effect: Effect_EFFECT_OUTAGE}) })
+			s.now += 6 * time.Second
+			s.alter(&tampv1.AlterTableRequest{MergingPaused: new(false)})
+			s.idleBeside(pick(excused, 4500*time.Millisecond, 5500*time.Millisecond))
+			s.merge(a, b)
+		}},
 		{"a removal ends no lease that outlived it", "lease ended early", func(s *script, excused bool) {
 			a, b := s.ingest(), s.ingest()
 			l := s.poll(b)

@@ -30,14 +30,14 @@ func (c *Checker) readySince(l *lease) moment {
 	past := c.pastOf(l.table, in)
 	// Jobs and removals matter up to this position.
 	upTo := l.highestInput()
+	var waits []moment
 	switch {
 	case l.isPart():
 		// Its merge may have been brought on by a run that is in another part, or in none. From then on, only the
 		// merge's own parts can have held it up.
 		upTo = ^uint64(0)
 		past.ingests.advance(&ready, l.merge.began, nil)
-		c.advanceToQuiet(&ready, l.table, past, l.merge.began)
-		past.purges.advance(&ready, l.merge.began, nil)
+		waits = advanceToWaits(&ready, l.table, past, l.merge.began)
 		past.ends.advance(&ready, l.merge.began, nil)
 		past.ends.advance(&ready, granted, func(other *lease) bool { return other.merge == l.merge })
 	case past.isFullBlock(l) && !l.mayBePurge():
@@ -49,8 +49,7 @@ func (c *Checker) readySince(l *lease) moment {
 	default:
 		// A quiet cell merges only once no job holds any of its runs.
 		inputsCame := ready.at
-		c.advanceToQuiet(&ready, l.table, past, granted)
-		past.purges.advance(&ready, granted, nil)
+		waits = advanceToWaits(&ready, l.table, past, granted)
 		if ready.at > inputsCame {
 			upTo = ^uint64(0)
 		}
@@ -66,17 +65,28 @@ func (c *Checker) readySince(l *lease) moment {
 	if call, ok := l.name.lastOperated(granted, in.key, upTo); ok {
 		ready.advanceTo(answerOf(call))
 	}
+	// Runs do not age while their shard is down, so a wait that seems to have ended before the last change may not have.
+	for _, wait := range waits {
+		if wait.at != 0 && wait.at < ready.at {
+			ready.at = max(ready.at, c.putOff(l, wait.cause.sent, wait.at, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE))
+		}
+	}
 	return ready
 }
 
-// advanceToQuiet moves m on to the last moment before a time at which a cell may have become quiet, or its table may
-// have got too many runs to wait for that.
-func (c *Checker) advanceToQuiet(m *moment, t *table, past *cellPast, before time.Duration) {
-	past.quiet.advance(m, before, nil)
+// advanceToWaits moves m on to the last moment before a time at which a cell may have become quiet or due for a purge,
+// or its table may have got too many runs to wait for quiet. It returns the ends of the last waits of the first two kinds.
+func advanceToWaits(m *moment, t *table, past *cellPast, before time.Duration) []moment {
+	waits := make([]moment, 2)
+	for i, times := range []timeline{past.quiet, past.purges} {
+		times.advance(&waits[i], before, nil)
+		m.advanceTo(waits[i])
+	}
 	if t.overfull == nil {
 		t.overfull = new(t.overfullIngests())
 	}
 	t.overfull.advance(m, before, nil)
+	return waits
 }
 
 // mayLeaveDivider reports whether an attempt may have left a run that no merge crosses: a full or a quarantined one.

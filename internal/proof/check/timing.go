@@ -75,22 +75,41 @@ func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bo
 	return slices.ContainsFunc(c.faults, func(f fault) bool { return f.touches(l, from, to, effects...) })
 }
 
-// allowanceForFailovers returns how long the failovers between two times may delay a lease's shard. Each takes its
+// delayBy returns how long the faults with some effects between two times may delay a lease's shard. A failover takes its
 // allowance from its own time and what directly follows, so those that come together share one.
-func (c *Checker) allowanceForFailovers(l *lease, from, to time.Duration) time.Duration {
-	var failovers []stamp
+func (c *Checker) delayBy(l *lease, from, to time.Duration, effects ...Effect) time.Duration {
+	var spans []stamp
+	var sum time.Duration
 	for _, f := range c.faults {
-		if f.touches(l, from, to, Effect_EFFECT_FAILOVER) {
-			failovers = append(failovers, f.stamp)
+		if !f.touches(l, from, to, effects...) {
+			continue
 		}
+		span := stamp{sent: f.sent, received: min(f.received, to)}
+		if f.effect == Effect_EFFECT_FAILOVER {
+			span.received, sum = span.received+failoverAllowance, sum+failoverAllowance
+		} else {
+			span.sent = max(span.sent, from)
+			sum += span.received - span.sent
+		}
+		spans = append(spans, span)
 	}
-	slices.SortFunc(failovers, func(a, b stamp) int { return cmp.Compare(a.sent, b.sent) })
+	slices.SortFunc(spans, func(a, b stamp) int { return cmp.Compare(a.sent, b.sent) })
 	var covered, until time.Duration
-	for _, f := range failovers {
-		end := min(f.received, to) + failoverAllowance
-		covered, until = covered+max(0, end-max(f.sent, until)), max(until, end)
+	for _, s := range spans {
+		covered, until = covered+max(0, s.received-max(s.sent, until)), max(until, s.received)
 	}
-	return min(covered, failoverAllowance*time.Duration(len(failovers)))
+	return min(covered, sum)
+}
+
+// putOff returns when a wait that began at from and was to end at end does so, if it stands still beside some faults.
+func (c *Checker) putOff(l *lease, from, end time.Duration, effects ...Effect) time.Duration {
+	for until := end; ; {
+		longer := end + c.delayBy(l, from, until, effects...)
+		if longer <= until {
+			return until
+		}
+		until = longer
+	}
 }
 
 // clientFailedFrom returns the start of the first fault that hit a client between two times, or never. A fault that
@@ -221,11 +240,7 @@ func (l *lease) successor() *lease {
 // slot was idle all along.
 func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stamp, due time.Duration, next *lease) {
 	// Failovers stop the lease clock, so they count from the start of the wait.
-	bound := due + startBound
-	for grown := true; grown; {
-		longer := due + startBound + c.allowanceForFailovers(l, cause.sent, bound)
-		bound, grown = longer, longer > bound
-	}
+	bound := c.putOff(l, cause.sent, due+startBound, Effect_EFFECT_FAILOVER)
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
 	if promise == 7 && (l.taken < bound || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
 		return
