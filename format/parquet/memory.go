@@ -26,6 +26,8 @@ const (
 	fewColumns = 16
 	// What a pass needs beside its readers: a window's order, and the vectors and pages of a batch.
 	passBytes = 32 << 20
+	// A row of a window has a place, a sum and perhaps a hash for a Bloom filter, in slices that grow.
+	orderedRowBytes = 32
 	// An item of a batch is held several times over, in vectors that grow by doubling.
 	listItemBytes = 100
 	// About what a chunk's part of a footer takes in memory.
@@ -113,7 +115,19 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	}
 	p.maxItems = j.maxItems()
 	// A small job needs only a few copies of its own values.
-	return j.task.ReserveMemory(j.ctx, readers+j.planDictionaries(p)+2*chunks*chunkMetadataBytes+min(passBytes, max(16*decoded, 0)))
+	memory := readers + j.planDictionaries(p) + 2*chunks*chunkMetadataBytes + min(passBytes, max(16*decoded, 0))
+	return j.task.ReserveMemory(j.ctx, memory+j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
+}
+
+// planLargeKeys lets a row group with nested categories go on to the end of a key, where its file can end too.
+// It returns how much of the spare memory that may take.
+func (j *job) planLargeKeys(p *pass, rows, spare int64) (memory int64) {
+	if !slices.ContainsFunc(p.schema.leaves, func(n *node) bool { return n.isCategorical() && n.isNested() }) {
+		return 0
+	}
+	more := max(min(rows-int64(sizes.groupRows), spare/4/orderedRowBytes), 0)
+	p.rowsWithinKey = int64(sizes.groupRows) + more
+	return more * orderedRowBytes
 }
 
 // planDictionaries gives long texts that repeat the room that they had in the inputs, since they would otherwise be

@@ -152,7 +152,7 @@ func (j *job) merge(p *pass) error {
 	if err := p.weigh(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(p.schema.leaves, func(n *node) bool { return n.isCategorical() && n.isNested() }) {
+	if p.rowsWithinKey > 0 {
 		out.oneGroupPerFile, out.groupBytes = true, min(out.groupBytes*groupsPerFile, maxGroupBytes)
 	}
 	if err := p.run(); err != nil {

@@ -47,6 +47,8 @@ type pass struct {
 	cuts merging.Cuts
 	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
 	keepReaders bool
+	// rowsWithinKey is set if a file should have only one row group. That may grow to so many rows before it parts equal keys.
+	rowsWithinKey int64
 	// maxItems bounds a batch of one column, unless it is 0.
 	maxItems int
 
@@ -247,6 +249,10 @@ func (p *pass) chooseRows() (int, error) {
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
 	switch {
+	case splitsKey && p.rowsWithinKey > 0:
+		h := group.heft.plus(p.heftOfBatch())
+		h.weight /= groupWeightsPerFile
+		return group.rows+int64(rows) > p.rowsWithinKey || h.isTooMuch()
 	case group.rows+int64(rows) > int64(sizes.groupRows), p.cuts.Reached(key):
 		return true
 	case p.out == nil:

@@ -12,4 +12,10 @@
 
 **Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, cases `added-ids`, `null-ids` and `whole-prices`.
 
-**Still open.** pandas rounds an integer inside a struct or a list once any row beside it is null. Its metadata cannot help: `object` changes nothing, and it rejects `Int64` and an Arrow type's name there.
+**Still open.** pandas rounds an integer inside a struct or a list once any value beside it is null. The stored value is exact. With pyarrow 25 and pandas 3.0, no file that holds both rows avoids it:
+
+- pandas' metadata can name only the dtypes that pandas registers, and `ArrowDtype` refuses the name of any nested type. `object` changes nothing.
+- An opaque extension type, on the column or on the leaf, and a dictionary type, are converted as their storage is.
+- A row group of its own keeps a struct exact, but rows that interleave cannot have one. A list is rounded across row groups, and even across the unmerged files if pandas reads them together.
+
+What is left is to refuse the merge. That would quarantine sound runs of any table with nested ids and an occasional null, for every reader and with no way out, which is worse.

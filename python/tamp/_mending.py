@@ -1,7 +1,7 @@
 """Hides from pyarrow what a file's footer says, where that would make it fail or lose rows."""
 
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -83,12 +83,19 @@ def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool) -> byte
 
 
 def local_copy(pieces: Iterable[bytes]) -> pa.Buffer:
-    """Returns the bytes in a temporary file that lasts as long as the buffer.
+    def write(path: str) -> None:
+        with open(path, "wb") as copy:
+            copy.writelines(pieces)
+
+    return local_file(write)
+
+
+def local_file(write: Callable[[str], None]) -> pa.Buffer:
+    """Returns what is written to a path, in a temporary file that lasts as long as the buffer.
 
     A file object of Python's could change a footer with no copy, but pyarrow's threads then hang the process at its exit.
     """
     with tempfile.NamedTemporaryFile() as copy:
-        copy.writelines(pieces)
-        copy.flush()
+        write(copy.name)
         with pa.memory_map(copy.name) as mapped:
             return mapped.read_buffer()

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
-from . import _mending, _seal, _thrift
+from . import _deltas, _mending, _seal, _thrift
 from ._errors import Error
 
 # A file of up to this size takes one request, and is checked whole.
@@ -21,7 +21,8 @@ _END_BYTES = 64 << 10
 _PIECE_BYTES = 8 << 20
 _REMEMBERED_FILES = 100_000
 _READS = 3
-_UNFILLED = b"Tamp has not had these bytes yet"
+# Each try of a read ends its buffer with another of these. One may be the true last byte.
+_MARKS = b"\xa7\xd3\x9b\xe5"
 _PAGE_CHECKSUM = 4  # Its field in a page's header.
 
 
@@ -45,7 +46,9 @@ class Opener:
 
     def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
         self.filesystem = filesystem
-        self._lock = threading.Lock()
+        self._lock, self._trying = threading.Lock(), threading.Lock()
+        # The store has given a range of this many bytes whole.
+        self._longest_read = 0
         # For each file with page checksums and no seal that was found whole: where its pages end, and the rest's checksum.
         self._tails: OrderedDict[tuple[str, int], tuple[int, int]] = OrderedDict()
 
@@ -62,11 +65,30 @@ class Opener:
                 end = _mending.mended_footer(footer, types=types, bounds=bounds)
                 return parquet.make_fragment(_mending.local_copy(itertools.chain(pages, [end])))
 
+            if not is_sealed:
+                self._try_longest_read(file, source, footer, parquet)
+                if _deltas.has_wide_deltas(footer, source):
+                    return _deltas.plain_copy(footer, source, parquet)
             floats = [] if is_sealed else _mending.may_hide_nan(footer)
             if _mending.has_unreadable_types(footer, is_sealed):
                 return copy(types=True, bounds=bool(floats))
             fragment = self._with_footer(file, parquet, footer)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
+
+    def _try_longest_read(
+        self, file: File, source: pa.NativeFile, footer: pq.FileMetaData, parquet: ds.ParquetFileFormat
+    ) -> None:
+        """pyarrow takes a range that a gateway has shortened for whole, and only a page's checksum would show it."""
+        if file.bytes <= max(self._longest_read, WHOLE_BYTES):
+            return
+        groups = map(footer.row_group, range(footer.num_row_groups))
+        chunks = (group.column(leaf).total_compressed_size for group in groups for leaf in range(footer.num_columns))
+        joined = parquet.default_fragment_scan_options.cache_options.range_size_limit
+        longest = min(file.bytes, max(joined, max(chunks, default=0)))
+        with self._trying:
+            if longest > self._longest_read:
+                _read(file, source, 0, longest)
+                self._longest_read = longest
 
     def _with_footer(
         self, file: File, parquet: ds.ParquetFileFormat, footer: pq.FileMetaData
@@ -123,18 +145,20 @@ def _compare(file: File, found: int, declared: int) -> None:
 
 
 def read_range(source: pa.NativeFile, start: int, count: int) -> bytes:
-    """If a connection ends within an answer's headers, pyarrow's S3 client reports success and leaves the buffer as it was."""
-    data = bytearray(count) + _UNFILLED
-    del data[: len(_UNFILLED)]
-    for _ in range(_READS):
+    """If an answer is short, or ends within its headers, pyarrow's S3 client reports success and leaves the buffer's end as it was."""
+    if not count:
+        return b""
+    data = bytearray(count)
+    for mark in _MARKS:
+        data[-1] = mark
         source.seek(start)
         filled = source.readinto(data)
-        # A few bytes may be the same by chance.
-        if filled < count or not data.endswith(_UNFILLED[-count:]):
+        if filled < count or data[-1] != mark:
             return bytes(data[:filled])
-    if count < len(_UNFILLED):
-        return bytes(data)
-    raise OSError(f"the store gave {_READS} answers in a row without their bytes")
+    raise OSError(
+        f"the store gave {len(_MARKS)} answers in a row without all of {count} bytes. "
+        "pyarrow cannot read through a gateway that shortens ranges"
+    )
 
 
 def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:

@@ -1,15 +1,19 @@
 """What a writer confirms can be read and merged, and damage is an error."""
 
 import gc
+import http.server
 import io
 import multiprocessing
 import pickle
+import threading
+import time
 import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import duckdb
+import google_crc32c
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -347,3 +351,90 @@ def test_a_mended_file_is_read_without_python(
         [fragment] = snapshot.dataset().get_fragments()
         # Threads that call into Python for a file's bytes can hang it.
         assert not isinstance(fragment.open(), pa.PythonFile) and fragment.buffer is not None
+
+
+@pytest.mark.parametrize("rows_per_key", [600_000, 50_000])
+def test_nested_categories_of_one_large_key_are_read_at_once(
+    client: tamp.Client, table: str, rows_per_key: int
+) -> None:
+    count = 600_000
+    keys = pc.divide(pc.indices_nonzero(pa.repeat(True, count)).cast(pa.int64()), rows_per_key)
+    rows = pa.table({"k": keys, "s": pa.StructArray.from_arrays([pa.repeat("a", count).dictionary_encode()], ["tag"])})
+    for _ in range(2):
+        client.append(table, rows)
+    for _ in range(1200):
+        with client.snapshot(table) as snapshot:
+            if len({file.position for file in snapshot.files}) == 1:
+                break
+        time.sleep(0.05)
+    else:
+        raise AssertionError("the table was not merged")
+    outputs = pa.concat_tables(pq.ParquetFile(pa.BufferReader(data)).read() for data in stored(client, table))
+    assert len(outputs) == 2 * count and outputs.schema.types == rows.schema.types
+
+
+def test_a_file_with_wide_deltas_is_read(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
+    # The second row group has few values, and so a dictionary.
+    rows = """
+        SELECT i AS k, (hash(if(i // 2048 = 1, 0, i)) % 4294967296)::UINTEGER AS v, (v::BIGINT - 2147483648)::INT AS w,
+            [v, NULL, v // 2] AS l, {'a': w, 'b': '1'::JSON, 'c': i::SMALLINT} AS s, MAP([w], [v]) AS m, hash(i) AS h,
+            DATE '2000-01-01' + i::INT AS d, (i / 100)::DECIMAL(7, 2) AS price, if(i = 5, 'nan'::DOUBLE, 1) AS f
+        FROM range(5000) t(i)
+    """
+    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/a.parquet' (parquet_version v2, row_group_size 2048)")
+    assert command("put", table, f"{tmp_path}/a.parquet").startswith("Committed")
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        assert repr(db.sql(f"SELECT v, w, l, s, m, h, d, price, f FROM {table} ORDER BY k").fetchall()) == repr(
+            db.sql(f"SELECT * EXCLUDE k FROM ({rows}) ORDER BY k").fetchall()
+        )
+    with client.snapshot(table, key=5) as snapshot:
+        assert snapshot.dataset().count_rows(filter=ds.field("f") != 1) == 1
+
+
+@pytest.mark.parametrize("missing", [1, 1000])
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_a_store_that_shortens_ranges_gives_no_wrong_rows(missing: int, has_checksum: bool) -> None:
+    rows, sink = pa.table({"k": pa.repeat(-1, 1_200_000)}), pa.BufferOutputStream()
+    pq.write_table(rows, sink, compression="none", use_dictionary=False, row_group_size=len(rows))
+    data = sink.getvalue().to_pybytes()
+    cap = pq.read_metadata(pa.BufferReader(data)).row_group(0).column(0).total_compressed_size - missing
+
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(data)))
+            self.end_headers()
+
+        def do_GET(self) -> None:
+            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            body = data[first : last + 1][:cap]
+            self.send_response(206)
+            self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_port}"
+        store = pa.fs.S3FileSystem(scheme="http", endpoint_override=address, region="us-east-1", anonymous=True)
+        file = tamp.File("b/k", len(data), len(rows), "", 0, 0, google_crc32c.value(data) if has_checksum else None)
+        try:
+            with pytest.raises(OSError, match="shortens"):
+                _opening.Opener(store).open(file, ds.ParquetFileFormat())
+            cap = len(data)
+            assert _opening.Opener(store).open(file, ds.ParquetFileFormat()).to_table() == rows
+        finally:
+            server.shutdown()
+
+
+def test_a_read_is_whole_whatever_its_last_byte() -> None:
+    class Short(io.BytesIO):
+        def readinto(self, buffer: Any) -> int:
+            return super().readinto(memoryview(buffer)[:-1]) + 1
+
+    for last in range(256):
+        data = bytes([last]) * 50
+        assert _opening.read_range(io.BytesIO(data), 0, 50) == data
+        with pytest.raises(OSError, match="without"):
+            _opening.read_range(Short(data), 0, 50)
