@@ -81,7 +81,7 @@ func exportTable(ctx context.Context, conn *connection, name string, w *manifest
 	if err != nil {
 		return nil, err
 	}
-	if listing.GetTable().GetImporting() {
+	if listing.GetTable().GetImporting() { // A node of an earlier release lists it all the same.
 		return nil, errors.New(`its own import is unfinished: run "tamp import" again`)
 	}
 	err = w.Table(listing.GetTable(), listing.GetSequences())

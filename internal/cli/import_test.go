@@ -114,6 +114,7 @@ func TestAnInterruptedImportGoesOnWhereItStopped(t *testing.T) {
 	}
 	r.expect("unfinished", "", "table", "show", "t")
 	r.expect("unfinished", "", "export", "--unpaused")
+	r.expect("unfinished", "", "files", "t")
 	r.expect("line 2: the run is new, but the newer one on line 4", manifestOf("t", -1, 0)+text, "import", "-")
 	r.expect("Imported 4,000 files into 1 table; 2,000 had been", text, "import", "-")
 	_, runs, _ := strings.Cut(text, "\n")

@@ -20,8 +20,12 @@ func cellOf(run *tampv1.Run) catalog.Cell {
 }
 
 // eachLiveRun visits one version of a table, whose listing may be too large to hold or to fetch within the timeout.
+// Its import may be unfinished.
 func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
-	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: table}, func(part *tampv1.Listing) error {
+	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
+		if part.GetTable().GetSpec().GetRestoring() != "" {
+			return fmt.Errorf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, table)
+		}
 		for _, run := range part.Runs {
 			if err := visit(run); err != nil {
 				return err

@@ -100,8 +100,9 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	if table.Spec.Format == parquet.Name {
-		return c.ingest(ctx, conn, nil, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		return c.ingest(ctx, conn, table.Id, nil, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			runs, err := c.uploadParquet(ctx, conn, store, ingest)
+			result.Rows = 0
 			for _, run := range runs {
 				result.Rows += int(run.Files[0].Rows)
 			}
@@ -122,7 +123,7 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 	if batch.piped {
 		piped = &batch.keys
 	}
-	return c.ingest(ctx, conn, piped, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+	return c.ingest(ctx, conn, table.Id, piped, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 		return batch.upload(ctx, store, ingest)
 	}, result)
 }
@@ -144,7 +145,7 @@ func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.St
 }
 
 // ingest takes the sum of the rows' keys if they came through a pipe.
-func (c *putCmd) ingest(ctx context.Context, conn *connection, piped *keySum, upload uploader, result *putResult) error {
+func (c *putCmd) ingest(ctx context.Context, conn *connection, table uint64, piped *keySum, upload uploader, result *putResult) error {
 	var read *tampv1.Replacement
 	if c.Replace != "" {
 		guard, err := readGuard(c.Replace)
@@ -156,12 +157,28 @@ func (c *putCmd) ingest(ctx context.Context, conn *connection, piped *keySum, up
 		}
 		read = guard.read
 	}
+	// A lease that was late can never commit, so another cannot double the rows.
+	for try := 1; ; try++ {
+		err := c.tryIngest(ctx, conn, table, read, upload, result)
+		if try == ingestTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+			return err
+		}
+	}
+}
+
+// A command gives up once so many leases in a row were late.
+const ingestTries = 3
+
+func (c *putCmd) tryIngest(ctx context.Context, conn *connection, table uint64, read *tampv1.Replacement, upload uploader, result *putResult) error {
 	store, ingest, err := conn.beginIngest(ctx, c.Table)
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	defer store.Close()
 	defer ingest.Close()
+	if ingest.TableId != table {
+		return fmt.Errorf("nothing was added: table %q was dropped meanwhile", c.Table)
+	}
 	runs, err := upload(store, ingest)
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)

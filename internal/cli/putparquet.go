@@ -105,6 +105,6 @@ func withStoredColumns(ctx context.Context, conn *connection, store worker.Store
 	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name})
+		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Unfinished: true})
 	})
 }

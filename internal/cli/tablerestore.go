@@ -34,8 +34,6 @@ const (
 	parallelCopies       = 16
 	// A run is copied as several if its new paths could take it past what one commit holds.
 	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
-	// A batch whose lease is lost is copied again, this often in all.
-	restoreTries = 3
 )
 
 type tableRestoreCmd struct {
@@ -281,7 +279,7 @@ func (r *tableRestore) fill(ctx context.Context, out *console, producer string, 
 			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
 				break
 			}
-			if try == restoreTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+			if try == ingestTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
 				return err
 			}
 		}

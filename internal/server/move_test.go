@@ -14,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -81,13 +84,17 @@ func (m *moving) write(c *client.Client, stores ...ownStore) error {
 	if err != nil {
 		return err
 	}
+	return m.finish(ingest, stores...)
+}
+
+func (m *moving) finish(ingest *client.Ingest, stores ...ownStore) error {
 	defer ingest.Close()
 	for _, store := range stores {
 		if err := store.Put(m.Context(), ingest.Path("rows"), strings.NewReader("a"), 1); err != nil {
 			return err
 		}
 	}
-	_, err = ingest.Commit(m.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("rows"), Bytes: 1, Rows: 1}}})
+	_, err := ingest.Commit(m.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("rows"), Bytes: 1, Rows: 1}}})
 	return err
 }
 
@@ -174,7 +181,9 @@ func TestNoWriteSlipsBetweenTheCheckOfAMoveAndTheMove(t *testing.T) {
 	_, err := writer.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{All: true}})
 	check(t, errors.Join(err, m.write(writer, m.old, m.new))) // The refused move has left no fence.
 
-	err = moveDuring(func() { copied = m.write(writer, m.old, m.new) }, func() { fenced = m.write(writer, m.old) })
+	open, err := writer.BeginIngest(t.Context(), "t")
+	check(t, err)
+	err = moveDuring(func() { copied = m.write(writer, m.old, m.new) }, func() { fenced = m.finish(open, m.old) })
 	if err != nil || copied != nil || !client.IsVerdict(fenced, tampv1.VerdictKind_VERDICT_KIND_LATE) {
 		t.Fatalf("writes during the first and the last check got %v and %v, and the move %v", copied, fenced, err)
 	}
@@ -188,12 +197,10 @@ func TestAFenceThatWasLeftBehindIsLowered(t *testing.T) {
 	c := m.client()
 	_, err := c.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
 	check(t, err)
-	late := 0
-	for err = m.write(c); client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && late < 600; err = m.write(c) {
-		late++
-		time.Sleep(200 * time.Millisecond)
+	// A lease could only be late, so writers wait.
+	if _, err := m.node.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"}); status.Code(err) != codes.ResourceExhausted {
+		t.Fatalf("a request for a lease got %v", err)
 	}
-	if err != nil || late == 0 {
-		t.Fatalf("after %d late results, a write got %v", late, err)
-	}
+	defer time.AfterFunc(2*time.Minute, func() { _ = c.Close() }).Stop()
+	check(t, m.write(c))
 }

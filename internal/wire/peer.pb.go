@@ -519,7 +519,9 @@ type Outcome struct {
 	// Without its counters.
 	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
-	Doubtful      bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// With a refusal's dropped_id: the shard still remembers a drop of this very name.
+	NameDropped   bool `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Outcome) GetDoubtful() bool {
 	return false
 }
 
+func (x *Outcome) GetNameDropped() bool {
+	if x != nil {
+		return x.NameDropped
+	}
+	return false
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -719,7 +728,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xe4\x04\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x88\x05\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -742,7 +751,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"totals_lag\x18\xaa\x01 \x01(\bR\ttotalsLag\x12-\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
-	"\bdoubtful\x18Z \x01(\bR\bdoubtfulB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\bdoubtful\x18Z \x01(\bR\bdoubtful\x12\"\n" +
+	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDroppedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once

@@ -10,7 +10,7 @@
 Starting from 0 was rejected: once a shard has forgotten any drop, that is always a conflict, so every lost first try would end as unknown.
 
 A node already guards its own copies of a create or of a change of settings, and the Go client gives `Configure` a revision. A plain HTTP caller that repeats a request
-without `dropped_id` or `revision` makes a new request, which nothing can tell from a first one.
+without `dropped_id` or `revision` makes a new request, which nothing can tell from a first one. Such a create [is now refused](a-repeated-create-over-http-undid-a-drop.md) after a drop.
 
 **Cost.** A new table takes two round trips.
 

@@ -183,7 +183,12 @@ class Client:
                 raise ValueError("the snapshot is of several windows, so say which window the new rows go to")
             window = _shared("window", found, 0, len(rows))
         cell = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
-        return self._commit(dataclasses.replace(cell, _replaces=read._read))
+        try:
+            with_version = self._nodes.at_level_2()
+        except NoVerdictError as error:
+            raise Error(f"nothing was changed: {error}") from None
+        guard = {name: value for name, value in read._read.items() if with_version or name != "version"}
+        return self._commit(dataclasses.replace(cell, _replaces=guard))
 
     def _commit(self, append: Append) -> Appended:
         [outcome] = flush(self._nodes, self._write, [append])

@@ -208,9 +208,8 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
 
 def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
     """Returns None if the part should try again."""
-    if refusal := answer.get("refusal"):
-        return _refused(refusal)
-    verdict = answer["verdict"]
+    if not (verdict := answer.get("verdict")):
+        return _refused(answer["refusal"])
     match verdict["kind"].removeprefix("VERDICT_KIND_"):
         case "COMMITTED" | "ALREADY_COMMITTED":
             return Appended(int(verdict["version"]))

@@ -71,6 +71,7 @@ class Nodes:
         self._cluster = 0
         # The ids, in hex, of the clusters that it has been in and of those that they were restored from.
         self._ancestors: set[str] = set()
+        self._at_level_2 = False
         self._preferred = random.randrange(len(addresses))
         self._lock = threading.Lock()
         # By process too: one that shared a socket with its parent could read the parent's answer.
@@ -87,6 +88,12 @@ class Nodes:
 
     def call(self, method: str, path: str, body: Message | None = None, timeout: float | None = None) -> Message:
         return self.stream(method, path, body, timeout)[0]
+
+    def at_level_2(self) -> bool:
+        """Until then a member may be of a release that refuses the fields which that level added."""
+        if not self._at_level_2:
+            self._at_level_2 = int(self.call("GET", "/v1/status").get("stored_level", 0)) >= 2
+        return self._at_level_2
 
     def create_table(self, spec: Message) -> None:
         """Each try names the drop that it follows, so that none can undo a later one."""

@@ -111,7 +111,7 @@ func (b *batch) next() (record, error) {
 	return r[:r.size()], nil
 }
 
-// A Sorter takes rows with Add, and gives them back once with Sorted. Call Close when done.
+// A Sorter takes rows with Add, and gives them back with Sorted, as often as that is called. Call Close when done.
 type Sorter struct {
 	batchBytes int
 	filling    batch
@@ -183,7 +183,7 @@ func (s *Sorter) Sorted(visit func(cell uint32, row *format.Row) error) error {
 		start = end
 	}
 	var row format.Row
-	return merge(append(sources, &s.filling), func(r record) error {
+	return merge(append(sources, new(s.filling)), func(r record) error {
 		row = format.Row{Key: r.key(), Value: r[r.keyEnd():], Deleted: r.deleted()}
 		return visit(r.cell(), &row)
 	})

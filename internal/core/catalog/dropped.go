@@ -21,6 +21,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
 		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
+		outcome.NameDropped = c.droppedIDs[name] != 0
 		return outcome
 	}
 	return c.createTable(req.GetSpec())

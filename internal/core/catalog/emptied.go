@@ -108,21 +108,27 @@ func (t *Table) emptiedSince(cells *tampv1.Cells, since Version, untidied []cell
 
 // withEmptied returns what a replacement's read must equal: the cells that have runs, those of the read that a merge has
 // emptied, and those that were written to after the read and are empty again.
-func (t *Table) withEmptied(r *tampv1.Replacement, scan *cellScan) []cellVersion {
+// It also reports whether it cannot tell: a write is forgotten, or the read gives no version and a write may be older or newer.
+func (t *Table) withEmptied(r *tampv1.Replacement, scan *cellScan) (now []cellVersion, unsure bool) {
 	since := Version(r.GetVersion())
 	for _, read := range r.GetRead() {
 		since = max(since, Version(read.GetWritten()))
 	}
-	now, live := scan.versions, scan.versions
+	live := scan.versions
+	now, unsure = live, since < t.emptied.forgotten
 	for _, v := range t.emptiedSince(r.GetCells(), since, scan.untidied) {
 		_, hasRuns := slices.BinarySearchFunc(live, v.Cell, cellVersion.Compare)
 		_, wasRead := slices.BinarySearchFunc(r.GetRead(), v.Cell, func(read *tampv1.CellVersion, cell Cell) int { return rules.CellRead(read).Compare(cell) })
-		if !hasRuns && (wasRead && v.merged || !wasRead && r.Version != nil && v.written > since) {
+		switch later := !wasRead && v.written > since; {
+		case hasRuns:
+		case later && r.Version == nil:
+			unsure = true
+		case later, wasRead && v.merged:
 			now = append(now, v)
 		}
 	}
 	if len(now) > len(live) {
 		slices.SortFunc(now, func(a, b cellVersion) int { return a.Compare(b.Cell) })
 	}
-	return now
+	return now, unsure
 }

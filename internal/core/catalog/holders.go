@@ -53,8 +53,8 @@ func (c *Catalog) storeMayHaveMoved() bool {
 	return (c.Settings().GetStoreAccepted() != 0 || len(c.incarnations) > 1) && c.AtLevel2()
 }
 
-// fenced reports whether no table may gain a file, for the reason in fencedReason.
-func (c *Catalog) fenced() bool { return cluster.Fenced(c.Settings()) }
+// Fenced reports whether no table may gain a file, for the reason in fencedReason.
+func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
 
 const fencedReason = "the store is being moved, and the new one would lack these files"
 

@@ -24,7 +24,10 @@ const (
 
 // refuseForGood returns the answer to a result that is invalid for such a reason.
 func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
-	if l.checkRefused(req) != nil {
+	if earlier := l.checkRefused(req); earlier != nil {
+		if earlier.GetVerdict().GetKind() != answer.GetVerdict().GetKind() {
+			return earlier
+		}
 		return answer
 	}
 	if len(l.refused) >= maxRefusedResults {

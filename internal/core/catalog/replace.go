@@ -34,12 +34,12 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	}
 	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
 	c.hiddenWork += scan.work()
-	now := scan.versions
+	now, unsure := scan.versions, false
 	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
 	if c.AtLevel2() {
-		now = t.withEmptied(r, &scan)
+		now, unsure = t.withEmptied(r, &scan)
 	}
 	for i, read := range r.GetRead() {
 		cell := rules.CellRead(read)
@@ -53,7 +53,10 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	if len(now) > len(r.GetRead()) {
 		return now[len(r.GetRead())].conflict()
 	}
-	if c.AtLevel2() && r.Version != nil && Version(r.GetVersion()) < t.emptied.forgotten {
+	if unsure && r.Version == nil { // Reading again would not help.
+		return invalid(`these cells may have been written to and emptied since the read: add the listing's "version" to "replace", or upgrade the client`)
+	}
+	if unsure {
 		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
 	}
 	return nil

@@ -36,6 +36,9 @@ const (
 
 // Throttle says why no job may start, or "". The backlog is the log's, in entries.
 func (d *Dispatcher) Throttle(backlog int) string {
+	if d.catalog.Fenced() {
+		return "the store is being moved" // A result could only be late.
+	}
 	if garbage := d.catalog.GarbageFiles(); garbage >= maxGarbageFiles {
 		return fmt.Sprintf("%d replaced files wait to be deleted", garbage)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,13 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 		droppedID = outcome.GetRefusal().GetDroppedId()
 		if droppedID == 0 || req.DroppedId != nil {
 			return outcome.GetTable(), err
+		}
+		if outcome.GetNameDropped() {
+			return nil, statusOfRefusal(&tampv1.Refusal{
+				Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, DroppedId: droppedID,
+				Reason: fmt.Sprintf("table %q was dropped, and this may be a repeat of the request that made it: to make it again, add dropped_id=%d, or upgrade the client",
+					req.GetSpec().GetName(), droppedID),
+			})
 		}
 	}
 }

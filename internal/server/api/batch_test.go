@@ -43,6 +43,21 @@ func TestABatchCarriesOutOnlyWhatItsAnswerHasRoomFor(t *testing.T) {
 	}
 }
 
+func TestABatchAlsoRefusesASequenceThatIsUsed(t *testing.T) {
+	n := oneNode(t)
+	commit := func() *tampv1.Answer {
+		lease := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: "t"}))(t)
+		runs := []*tampv1.Run{{Files: []*tampv1.File{{Path: lease.Prefix + "a", Bytes: 1, Rows: 1}}}}
+		call := &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: lease.Token, Runs: runs, Producer: "p", Sequence: 1}}
+		return must(n.Batch(t.Context(), &tampv1.BatchRequest{Calls: []*tampv1.Call{{Request: call}}}))(t).Answers[0]
+	}
+	first, repeat := commit(), commit()
+	if first.Refusal != nil || repeat.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED ||
+		repeat.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT || repeat.GetRefusal().GetReason() != repeat.Verdict.Reason {
+		t.Errorf("a step got %v, and its repeat %v", first, repeat)
+	}
+}
+
 func TestAPollThatWouldWaitTooLongIsRefused(t *testing.T) {
 	n := oneNode(t)
 	ingest(t, n, "t", 1, nil)

@@ -109,6 +109,10 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 			fmt.Sprintf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, filter.Table))
 	}
 	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
+	if head.Table.GetImporting() && !filter.Unfinished {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf(`table %q has only part of its rows, since its import is unfinished. `+
+			`If that was interrupted, run "tamp import" again; to give up on the rest, import a manifest with only the table's spec`, filter.Table))
+	}
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

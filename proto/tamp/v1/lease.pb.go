@@ -1087,7 +1087,7 @@ type Replacement struct {
 	Cells *Cells `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Every cell of the listing, in its order. At most 10,000, with at most 50,000 runs.
 	Read []*CellVersion `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
-	// That of the listing's table. Without it, a write to a cell that was read as empty goes unnoticed once the cell is empty again.
+	// That of the listing's table. Without it, the result is invalid if a cell that is empty may have been written to since.
 	Version       *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -506,7 +506,7 @@ func (x *BatchRequest) GetCalls() []*Call {
 
 type BatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each call, in order.
+	// One for each call, in order. The verdict SEQUENCE_USED comes with a refusal too, for callers that do not know it.
 	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -570,7 +570,7 @@ type ListFilesRequest struct {
 	// List the table as this backup has it: an id, or "latest". The table need not exist now, and it cannot be followed.
 	// The files stay until the backup expires, and then for the delete delay.
 	Backup string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
-	// Also list a table that is still being restored.
+	// Also list a table that is still being restored or imported.
 	Unfinished    bool `protobuf:"varint,121,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1013,7 +1013,7 @@ type CreateTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *TableSpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The id of the last dropped table of this name, or 0, so that a delayed retry cannot undo a drop.
-	// A wrong one is a conflict, which gives the right one. If it is unset, the node looks it up.
+	// A wrong one is a conflict, which gives the right one. So is none, while a drop of this name is remembered.
 	// Once a dropped table is forgotten, its id is the right one for other names too.
 	DroppedId     *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
