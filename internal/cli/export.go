@@ -8,15 +8,18 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type exportCmd struct {
-	Tables   []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
-	Backup   string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
-	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
+	Tables      []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
+	Backup      string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
+	Unpaused    bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
+	ClusterGone bool     `commandLineOnly:"" help:"With --backup: the cluster that made it can never run again, so do not wait for it to confirm the mark."`
 	vaultFlags
 	connectFlags
 }
@@ -28,6 +31,9 @@ func (*exportCmd) Help() string {
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
 	if c.Backup != "" {
 		return c.exportBackup(ctx, out)
+	}
+	if c.ClusterGone {
+		return usageError{errors.New("--cluster-gone needs --backup")}
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		tables, err := tableChoice{Tables: c.Tables}.find(ctx, conn)
@@ -134,11 +140,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	until := "only until it expires"
 	if !c.Unpaused {
-		err := vault.ClaimForExport(ctx, in.ID)
-		if err == nil {
-			_, err = vault.ConfirmExport(ctx, chores.Machine{}, in.ID)
-		}
-		if err != nil {
+		if err := c.keepBackup(ctx, out, vault.Vault, in.ID); err != nil {
 			return fmt.Errorf("the manifest is incomplete: cannot keep the backup from expiring: %w\nIf nothing will read the files, add --unpaused", err)
 		}
 		until = "until you delete it"
@@ -148,6 +150,19 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID, until)
 	return nil
+}
+
+// keepBackup marks a backup as exported. Only its own cluster expires it, so one that is gone need not know.
+func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.Vault, id backup.ID) error {
+	if err := vault.ClaimForExport(ctx, id); err != nil || c.ClusterGone {
+		return err
+	}
+	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x to confirm the mark. If it can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
+	err := vault.ConfirmExport(ctx, chores.Machine{}, id)
+	if errors.Is(err, backup.ErrUnconfirmed) {
+		return fmt.Errorf(`%w. Start it, or see "tamp status", and repeat this. If it can never run again, add --cluster-gone`, err)
+	}
+	return err
 }
 
 func exportImage(image *catalog.Image, w *manifest.Writer) error {

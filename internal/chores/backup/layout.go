@@ -339,18 +339,22 @@ func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
 	return v.claim(ctx, id, exportedName)
 }
 
-// ConfirmExport follows ClaimForExport. It waits until the backup's cluster would notice a rollback that took the claim, and
-// reports false if that cluster does not seem to be running.
-func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) (bool, error) {
-	stamped, err := v.records(id.Cluster).AwaitStamp(ctx, env)
-	if err != nil {
-		return false, err
+// ErrUnconfirmed means that a backup's cluster has left no stamp after a claim.
+var ErrUnconfirmed = errors.New("the backup's cluster has not stamped the store, so it would not notice if the store lost the mark")
+
+// ConfirmExport follows ClaimForExport. It succeeds only once the backup's cluster would notice a rollback that took the claim.
+func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) error {
+	switch stamped, err := v.records(id.Cluster).AwaitStamp(ctx, env, stamp.LongestSilence); {
+	case err != nil:
+		return err
+	case !stamped:
+		return ErrUnconfirmed
 	}
 	in, err := v.Find(ctx, id)
 	if err == nil && !in.Exported {
 		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)
 	}
-	return stamped && err == nil, err
+	return err
 }
 
 // FindComplete fails unless the backup can be restored.

@@ -199,9 +199,7 @@ func TestARollbackThatTakesAnExportsMarkIsNoticed(t *testing.T) {
 		c.merge()
 		before := c.store.copyOfDisk()
 		c.must(c.vault().ClaimForExport(c.Context(), id))
-		if confirmed, err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); !confirmed || err != nil {
-			t.Fatalf("the export gave %t, %v", confirmed, err)
-		}
+		c.must(c.vault().ConfirmExport(c.Context(), chores.Machine{}, id))
 		c.store.mount(before)
 		c.beginBackup()
 		c.wantAfterAWhile(kept, files...)
@@ -214,8 +212,34 @@ func TestAnExportFailsIfItsMarkIsLostBeforeTheNextStamp(t *testing.T) {
 		id, before := c.backUp(), c.store.copyOfDisk()
 		c.must(c.vault().ClaimForExport(c.Context(), id))
 		c.store.mount(before)
-		if _, err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); err == nil {
+		if err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); err == nil {
 			t.Error("the export succeeded")
+		}
+	})
+}
+
+func TestAnExportWaitsOutAColdStart(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		c.merge()
+		c.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}})
+		before := c.store.copyOfDisk()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.must(c.vault().ConfirmExport(c.Context(), chores.Machine{}, id))
+		c.store.mount(before)
+		c.beginBackup()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("rolled back")
+	})
+}
+
+func TestAnExportFailsIfItsClusterIsStopped(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		id := c.backUp()
+		c.stop()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		if err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); !errors.Is(err, backup.ErrUnconfirmed) {
+			t.Errorf("the export gave %v", err)
 		}
 	})
 }

@@ -155,22 +155,27 @@ func (r Records) list(ctx context.Context, shard uint32) (found []stamp, err err
 	return found, err
 }
 
+// LongestSilence is how long a healthy cluster may go without a stamp: a cold start's minute, then the second release's interval.
+const LongestSilence = time.Minute + stampEvery + 10*time.Second
+
 // AwaitStamp waits until the cluster's shard 0 would notice a rollback of the store to before the call. It reports false
-// if no stamp comes, as when the cluster is not running.
-func (r Records) AwaitStamp(ctx context.Context, env chores.Env) (bool, error) {
-	const patience = 2*firstShardStampEvery + time.Second
-	before, err := r.list(ctx, catalog.BackupShard)
-	if err != nil || len(before) == 0 {
-		return false, err
-	}
-	for start := env.Now(); env.Now().Sub(start) < patience && env.Sleep(ctx, idleRest); {
+// if no stamp comes in time, as when the cluster is not running.
+func (r Records) AwaitStamp(ctx context.Context, env chores.Env, patience time.Duration) (bool, error) {
+	var before []stamp
+	for start := env.Now(); ; {
 		// The older ones go only once the log has the new one.
-		found, err := r.list(ctx, catalog.BackupShard)
-		if err != nil || len(found) > 0 && found[0].counter > before[len(before)-1].counter {
-			return err == nil, err
+		switch found, err := r.list(ctx, catalog.BackupShard); {
+		case err != nil:
+			return false, err
+		case len(before) == 0:
+			before = found
+		case len(found) > 0 && found[0].counter > before[len(before)-1].counter:
+			return true, nil
+		}
+		if env.Now().Sub(start) >= patience || !env.Sleep(ctx, idleRest) {
+			return false, ctx.Err()
 		}
 	}
-	return false, ctx.Err()
 }
 
 // Stamped reports whether the store has anything that the cluster's shard 0 has written to know it by.
@@ -185,7 +190,7 @@ func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stam
 	if err != nil || len(found) == 0 || found[len(found)-1].counter <= max(known.GetWritten().GetCounter(), known.GetNamed().GetCounter()) {
 		return false, err
 	}
-	return r.AwaitStamp(ctx, env)
+	return r.AwaitStamp(ctx, env, 2*firstShardStampEvery+time.Second)
 }
 
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.

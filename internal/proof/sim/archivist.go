@@ -25,9 +25,9 @@ type savedBackup struct {
 	paths map[string]bool
 	// What it names must stay while it is complete, and from an export until an operator begins to delete it.
 	complete, exported bool
-	// confirmed is set once the export has waited for the cluster's next stamp, and so has ended.
+	// confirmed is set once the export has succeeded. From then on nothing is excused.
 	confirmed bool
-	// unmarkedUntil is when the store last lacked the mark of an export that was not yet confirmed.
+	// unmarkedUntil is when the store last lacked the mark of an export that had not succeeded, with no stamp to show that.
 	unmarkedUntil time.Duration
 }
 
@@ -74,9 +74,9 @@ func (a archivist) act(ctx context.Context) {
 }
 
 func (a archivist) confirm(ctx context.Context, id backup.ID, saved *savedBackup) {
-	// A stamp in the coordinators' store is carried over to the operator's, where it would not really be.
+	// The operator's store keeps the mark, and gets the stamps that follow its loss. A real one would show the loss, and fail the command.
 	start := a.now
-	if stamped, _ := a.vault.ConfirmExport(ctx, operatorEnv{w: a.world}, id); stamped && saved.exported && saved.unmarkedUntil < start {
+	if a.vault.ConfirmExport(ctx, operatorEnv{w: a.world}, id) == nil && saved.exported && saved.unmarkedUntil < start {
 		a.reach("export confirmed")
 		saved.confirmed = true
 	}
@@ -154,10 +154,16 @@ func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 	}
 }
 
-// unmarkedExports returns the backups of which a rollback takes the mark of an unfinished export.
+// unmarkedExports returns the backups of which a rollback takes the mark of an unfinished export, and no stamp.
 func (w *world) unmarkedExports() (unmarked []*savedBackup) {
+	hidden := w.store.loss.hidden
+	for path := range hidden {
+		if _, stored := w.store.own[path]; stored && strings.HasPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId())) {
+			return nil
+		}
+	}
 	for id, saved := range w.store.backups {
-		if !saved.confirmed && w.store.loss.hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
+		if !saved.confirmed && hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
 			unmarked = append(unmarked, saved)
 		}
 	}
