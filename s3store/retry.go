@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -81,6 +82,9 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
+// ErrFull matches a write that the server refused for lack of room, on its disks or in a quota.
+var ErrFull = errors.New("the store is full")
+
 // A callError keeps its cause as text, so that it cannot pass for a missing object or for the end of one.
 type callError struct {
 	text    string
@@ -89,9 +93,12 @@ type callError struct {
 
 func (e *callError) Error() string { return e.text }
 
-// Is matches fs.ErrPermission if the server refused the object, and not the keys. An answer to a HEAD cannot tell the two apart.
+// Is matches ErrFull, and fs.ErrPermission if the server refused the object, and not the keys. An answer to a HEAD cannot tell the two apart.
 func (e *callError) Is(target error) bool {
 	code := e.refusal.Code
+	if target == ErrFull {
+		return e.refusal.status == http.StatusInsufficientStorage || strings.HasSuffix(code, "QuotaExceeded")
+	}
 	return target == fs.ErrPermission && e.refusal.status == http.StatusForbidden && (code == "" || code == "AccessDenied" || code == "InvalidObjectState")
 }
 

@@ -347,3 +347,12 @@ func TestALongRangeTakesOneRequestAndResumesWhereItBreaksOrStalls(t *testing.T) 
 		t.Fatalf("read %d bytes: %v", len(got), err)
 	}
 }
+
+func TestALackOfRoomIsToldFromOtherRefusals(t *testing.T) {
+	for code, status := range map[string]int{"XMinioStorageFull": 507, "XMinioAdminBucketQuotaExceeded": 400, "QuotaExceeded": 403, "InternalError": 500} {
+		s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) { refuse(w, r, status, code) })
+		if err := s.Put(t.Context(), "a", strings.NewReader("a"), 1); err == nil || errors.Is(err, ErrFull) != (status != 500) {
+			t.Errorf("%s gave %v", code, err)
+		}
+	}
+}

@@ -4,7 +4,7 @@
 //
 //   - A write that returns nil is whole in the store. Every body carries a checksum, and an upload in parts is looked up after it is completed.
 //   - An error matches [io/fs.ErrNotExist] only if the server said that the object is not there, and [io/fs.ErrPermission] only if
-//     it knew the keys and refused that object. Any other error means that the store did not serve.
+//     it knew the keys and refused that object. Any other error means that the store did not serve, and matches [ErrFull] if it had no room.
 //   - A call retries what may pass, waits out throttling, and gives up on a request that hangs.
 //   - No error quotes a key or a token, since errors reach logs, the replicated log and every reader of a cluster's status.
 package s3store

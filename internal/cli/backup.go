@@ -150,6 +150,7 @@ type listedBackup struct {
 	Bytes      int64     `json:"bytes"`
 	RestoredAs []string  `json:"restored_as,omitempty"`
 	Exported   bool      `json:"exported,omitempty"`
+	Missing    bool      `json:"missing,omitempty"`
 }
 
 func (c *backupListCmd) Run(ctx context.Context, out *console) error {
@@ -164,7 +165,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		return err
 	case c.JSON:
 		for _, in := range infos {
-			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs, in.Exported}))
+			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs, in.Exported, in.Missing()}))
 		}
 		return err
 	case len(infos) == 0:
@@ -176,6 +177,8 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		state := "unfinished"
 		if in.Complete() {
 			state = "complete"
+		} else if in.Missing() {
+			state = "missing, and holds its files"
 		}
 		if len(in.RestoredAs) > 0 {
 			state += ", restored as " + strings.Join(in.RestoredAs, " and ")
@@ -263,7 +266,7 @@ type backupDeleteCmd struct {
 	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
 	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although a cluster may then delete files that the manifest names."`
 	Copying  bool   `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
-	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
+	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups, or one that is missing."`
 	vaultFlags
 	connectFlags
 }
@@ -287,13 +290,19 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 	if len(infos) == 0 {
 		return fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
 	}
-	// Clearing away a cluster's backups must not depend on giving up an export.
+	// Clearing away a cluster's backups must not depend on giving up an export. A missing one may have had one.
 	var kept []backup.Info
-	if whole := c.Backup != infos[0].ID.String(); whole && !c.Exported && slices.ContainsFunc(infos, func(in backup.Info) bool { return !in.Exported }) {
-		kept = slices.DeleteFunc(slices.Clone(infos), func(in backup.Info) bool { return !in.Exported })
-		infos = slices.DeleteFunc(infos, func(in backup.Info) bool { return in.Exported })
+	stays := func(in backup.Info) bool { return in.Exported && !c.Exported || in.Missing() }
+	goes := func(in backup.Info) bool { return !stays(in) }
+	if whole := c.Backup != infos[0].ID.String(); whole && slices.ContainsFunc(infos, goes) {
+		kept = slices.DeleteFunc(slices.Clone(infos), goes)
+		infos = slices.DeleteFunc(infos, stays)
 	}
 	for _, in := range infos {
+		if in.Missing() && (!c.Yes || c.Backup != in.ID.String()) {
+			return fmt.Errorf("nothing was deleted: %s is missing from the store, which therefore cannot say whether it was exported or restored from; "+
+				"once nothing needs its files, give its id and --yes", in.ID)
+		}
 		if len(in.RestoredAs) > 0 && !c.Restored {
 			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
 				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
@@ -326,7 +335,11 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 	}
 	for _, in := range kept {
-		fmt.Fprintf(out.stdout, "Kept %s, which was exported. Delete it once nothing reads the manifest's files.\n", in.ID)
+		if in.Missing() {
+			fmt.Fprintf(out.stdout, "Kept the files of %s, which is missing and may have been exported. Delete it once nothing needs them.\n", in.ID)
+		} else {
+			fmt.Fprintf(out.stdout, "Kept %s, which was exported. Delete it once nothing reads the manifest's files.\n", in.ID)
+		}
 	}
 	return nil
 }

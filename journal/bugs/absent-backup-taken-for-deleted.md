@@ -19,7 +19,7 @@
 - The collector went by a listing of backups that could be 30 s old, or from another store. It now reuses one only if a stamp has followed it and no hold has changed, and checks the store after it too.
 - A rollback could take an export's mark unnoticed. `tamp export --backup` now waits for the cluster's next stamp, and fails if its mark has gone. Shards write lost records of exports and revocations again, and a restored cluster its mark.
 
-**What cannot be fixed.** If no cluster is running, a rollback to just before an export leaves the store and the disks exactly as if there had been none.
+**What cannot be fixed.** If no cluster is running, a rollback to just before an export leaves the store and the disks exactly as if there had been none. So [such an export is refused](export-unconfirmed.md).
 
 **Cost.** Shard 0 stamps every 4 s. An export from a backup takes up to 4 s more, or 9 s if its cluster is down. Each cluster keeps 256 small objects more. A backup that is removed by hand holds its files until `--accept-store`.
 

@@ -4,6 +4,6 @@
 
 **Cause.** The fix for related clusters counts one of unknown origin as a relative. That is safe for holding files, but the same list chose which records to delete.
 
-**Fix.** Only the records of proven relatives are deleted. So the record of an ancestor from an earlier release stays, and holds its files. The case on the real programs has not been run again.
+**Fix.** Only the records of proven relatives are deleted. At first that took an origin, so the export of a parent from an earlier release could not be ended. Now [other evidence](old-strangers-export.md) counts too.
 
-**Test.** `TestEndingAnExportKeepsTheRecordOfAClusterOfUnknownOrigin`.
+**Tests.** `TestEndingAnExportKeepsTheRecordOfAClusterOfUnknownOrigin`, `TestAnOldRelativesExportOutlastsARestoreAndCanBeEnded`.

@@ -125,8 +125,12 @@ func (c *Claims) Needed(ctx context.Context, fresh bool) (func(path string) erro
 			return errShared
 		}
 		for _, e := range seen.exports[name.Table] {
-			if !isOwn || name.Counter <= e.Through {
+			switch {
+			case isOwn && name.Counter > e.Through:
+			case e.Proven:
 				return fmt.Errorf(`a related cluster has exported them; once nothing needs that, run "tamp resume --deleting --exported" on the table, or delete %s`, e.Path)
+			default:
+				return fmt.Errorf("a cluster of an earlier release, which may be related, has exported a table of this name and id; once nothing needs that, delete %s", e.Path)
 			}
 		}
 		return seen.inBackup(path)
@@ -159,10 +163,13 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 	if err != nil {
 		return nil, err
 	}
+	records := vault.records(c.genesis.GetClusterId())
 	for _, in := range stored {
 		held := slices.ContainsFunc(v.backups.GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == in.ID })
+		// A manifest needs its files even if the store has lost a part. A deletion takes the mark first.
+		needs := in.Complete() || in.Claimed() && (in.hasParts() || in.marked && !in.deleted)
 		// A restore keeps the number of shards.
-		if held || !in.hasParts() || !in.Complete() && !in.Claimed() || in.Shards != c.genesis.GetShards() || slices.Contains(now.unrelated, in.ID.Cluster) {
+		if held || !needs || in.parts > 0 && in.Shards != c.genesis.GetShards() || slices.Contains(now.unrelated, in.ID.Cluster) {
 			continue
 		}
 		if i := slices.IndexFunc(last.unheld, func(files namedFiles) bool { return files.id == in.ID }); i >= 0 {
@@ -170,16 +177,20 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 			continue
 		}
 		switch saved, err := vault.Load(ctx, in, c.id); {
-		case errors.Is(err, fs.ErrNotExist): // It has gone since it was listed.
+		case errors.Is(err, fs.ErrNotExist) && !in.Claimed(): // It has gone since it was listed.
 		case err != nil:
-			return nil, fmt.Errorf(`backup %s may name the files, so nothing is deleted until it can be read or "tamp backup delete" removes it: %w`, in.ID, err)
+			family := FamilyOf(c.genesis, c.id, c.open)(v.settings, v.incarnations[0])
+			if stranger, kinErr := records.IsStranger(ctx, c.id, in.ID.Cluster, family); !stranger || kinErr != nil {
+				return nil, fmt.Errorf(`backup %s may name the files, so nothing is deleted until it can be read or "tamp backup delete" removes it: %w`, in.ID, errors.Join(err, kinErr))
+			}
+			now.unrelated = append(now.unrelated, in.ID.Cluster)
 		case saved.Incarnations()[0] != v.incarnations[0]:
 			now.unrelated = append(now.unrelated, in.ID.Cluster)
 		default:
 			now.unheld = append(now.unheld, namedFiles{in.ID, v.filesOf(saved)})
 		}
 	}
-	exports, err := vault.records(c.genesis.GetClusterId()).RelatedExports(ctx, c.id)
+	exports, err := records.RelatedExports(ctx, c.id)
 	if err != nil {
 		return nil, err
 	}

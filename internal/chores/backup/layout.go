@@ -6,10 +6,12 @@
 //	ROOT/backups/ID/restored-CLUSTER   a cluster was restored from it, so it does not expire
 //	ROOT/backups/ID/copying-HASH       a table is being restored from it, so it does not expire
 //	ROOT/backups/ID/exported           a manifest names its files, so it does not expire
+//	ROOT/backups/ID/missing            a cluster holds its files, and cannot find it
 //	ROOT/backups/ID/deleted            it was deleted or has expired; this outlasts the rest
 //
 // A backup's files are held from the log entry at which each shard is frozen, until it is recorded as deleted and its
-// objects are gone. That they are absent is not enough, since the store may be at fault.
+// objects are gone. That they are absent is not enough, since the store may be at fault. A store that is full
+// takes no record, so there a deletion leaves the backup emptied instead.
 package backup
 
 import (
@@ -36,6 +38,7 @@ const (
 	timeLayout     = "20060102T150405.000Z"
 	completeName   = "complete"
 	deletedName    = "deleted"
+	missingName    = "missing"
 	exportedName   = "exported"
 	receiptPrefix  = "saved-"
 	restoredPrefix = "restored-"
@@ -147,6 +150,8 @@ type Info struct {
 
 	parts  uint32
 	marked bool
+	// A cluster has noted that it is missing.
+	noted bool
 	// deleted is for good: no late write makes the backup complete again.
 	deleted bool
 	// All its objects, but for the record of its deletion.
@@ -171,6 +176,13 @@ func (in Info) Complete() bool { return in.marked && in.hasParts() && !in.delete
 // Claimed reports whether something besides the backup's own cluster needs its files.
 func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported || in.Copies > 0 }
 
+// Missing reports whether a cluster holds the files of a backup that went from the store with no record, as any claim on it did.
+func (in Info) Missing() bool { return in.noted && !in.deleted && !in.Complete() && !in.Claimed() }
+
+// emptied reports whether only the mark is left. No rollback leads to that, since the mark is written after the parts and deleted before them.
+// Nor does a rule that removes old objects hide a claim this way, since a claim is younger than the mark.
+func (in Info) emptied() bool { return in.marked && in.parts == 0 && !in.Claimed() }
+
 // add ignores an object that Tamp did not name.
 func (in *Info) add(name string, object s3store.Entry) {
 	var shard, shards uint32
@@ -181,6 +193,8 @@ func (in *Info) add(name string, object s3store.Entry) {
 	case name == deletedName:
 		in.deleted = true
 		return
+	case name == missingName:
+		in.noted = true
 	case name == exportedName:
 		in.Exported = true
 	case strings.HasPrefix(name, copyingPrefix):
@@ -288,15 +302,23 @@ func (v *Vault) delete(ctx context.Context, paths ...string) error {
 // Delete removes a backup, even one that is claimed. Every cluster that holds its files lets
 // go of them when it notices.
 func (v *Vault) Delete(ctx context.Context, in Info) error {
-	if err := v.withdraw(ctx, in.ID); err != nil {
+	switch err := v.mark(ctx, in.ID, deletedName); {
+	case errors.Is(err, s3store.ErrFull) && in.marked:
+		mark := v.path(in.ID, completeName)
+		return v.delete(ctx, slices.DeleteFunc(slices.Clone(in.paths), func(path string) bool { return path == mark })...)
+	case err != nil:
+		return err
+	}
+	// The mark is all that an earlier release goes by.
+	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
 		return err
 	}
 	return v.delete(ctx, in.paths...)
 }
 
-// withdraw records that a backup is deleted. It also takes away the mark, which is all that an earlier release goes by.
+// withdraw records that a backup has expired, and takes away its mark. Its cluster's log knows already, so a full store may do without the record.
 func (v *Vault) withdraw(ctx context.Context, id ID) error {
-	if err := v.mark(ctx, id, deletedName); err != nil {
+	if err := v.mark(ctx, id, deletedName); err != nil && !errors.Is(err, s3store.ErrFull) {
 		return err
 	}
 	return v.delete(ctx, v.path(id, completeName))

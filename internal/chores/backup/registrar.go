@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type registrar struct {
 	tidied   *wire.Backups
 	tidiedAt time.Time
 	warnedAt time.Time
+	// Since when each backup that the last tidying found emptied has been so.
+	emptiedAt map[ID]time.Time
 	// How far the store's clock is ahead of this machine's, and when it was asked.
 	clockOffset time.Duration
 	askedAt     time.Time
@@ -180,12 +183,22 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 	source := slices.IndexFunc(v.Holds, func(h *wire.BackupHold) bool { return IDOf(h).String() == r.genesis.GetRestoredFrom() })
 	// Expiry is by count, so that no clock can expire the last good backups.
 	keep := v.settings.GetBackupsKept()
+	emptiedAt := r.emptiedAt
+	r.emptiedAt = map[ID]time.Time{}
 	for i, hold := range slices.Backward(v.Holds) {
 		id := IDOf(hold)
 		in := byID[id]
 		delete(byID, id)
 		in.ID = id
 		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || in.Claimed()
+		if in.emptied() {
+			r.emptiedAt[id] = cmp.Or(emptiedAt[id], r.env.Now())
+		}
+		// One that is being put back may look emptied for a moment.
+		deleted := in.deleted || in.emptied() && r.since(r.emptiedAt[id]) >= tidyEvery
+		if in.noted && exists {
+			err = errors.Join(err, vault.delete(ctx, vault.path(id, missingName)))
+		}
 		switch complete := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE; {
 		case i == source && in.Complete() && !slices.Contains(in.paths, vault.path(id, restoredName(r.genesis.GetClusterId()))):
 			// A rollback has taken the mark that keeps the parent from deleting this cluster's files.
@@ -195,8 +208,8 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			keep--
 		case hold.State == wire.BackupState_BACKUP_STATE_FAILED && in.Complete() && keep > 0:
 			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
-		case complete && !exists && !in.deleted && i >= source:
-			r.warnOfMissing(id)
+		case complete && !exists && !deleted && i >= source:
+			r.noteMissing(ctx, vault, in)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
 			err = errors.Join(err, expireErr)
@@ -215,10 +228,18 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 	return err
 }
 
-func (r *registrar) warnOfMissing(id ID) {
+// noteMissing lets an operator list the backup, and delete it.
+func (r *registrar) noteMissing(ctx context.Context, vault *Vault, in Info) {
+	if in.emptied() {
+		return
+	}
+	if !in.noted {
+		// It is tried again at the next tidying. A full store must not make that one come sooner.
+		_ = vault.mark(ctx, in.ID, missingName)
+	}
 	if r.since(r.warnedAt).Abs() >= chores.WarningInterval {
 		r.warnedAt = r.env.Now()
-		r.log.Warn(`a backup is missing from the store, and nothing records its deletion, so its files stay; put it back, or run "tamp config set --accept-store"`, "backup", id)
+		r.log.Warn(`a backup is missing from the store, and nothing records its deletion, so its files stay; put it back, or run "tamp backup delete" on it`, "backup", in.ID)
 	}
 }
 
@@ -273,6 +294,10 @@ func (r *registrar) ended(v view, id ID) bool {
 func (r *registrar) remove(ctx context.Context, vault *Vault, in Info, own bool) error {
 	if own {
 		if gone, err := vault.expire(ctx, in, r.stamper.Check); err != nil || !gone {
+			return err
+		}
+	} else if in.noted {
+		if err := vault.delete(ctx, vault.path(in.ID, missingName)); err != nil {
 			return err
 		}
 	}

@@ -171,3 +171,24 @@ func TestACopyOfTheDataFoldersWaitsForAnOperator(t *testing.T) {
 	r.tamp("config", "set", "--accept-store")
 	r.tamp("backup", "create")
 }
+
+func TestAMissingBackupIsDeletedOnlyByItsIDAndWithConsent(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	store, err := s3store.Open(r.Settings.GetStore())
+	must(t, err)
+	defer store.Close()
+	folder := "tamp/backups/" + id + "/"
+	for _, err := range store.Delete(r.ctx, []string{folder + "complete", folder + "shard-0-of-1"}) {
+		must(t, err)
+	}
+	r.tamp("backup", "create")
+	r.await("the backup to be listed as missing", func() bool { return strings.Contains(r.tamp("backup", "list"), "missing, and holds its files") })
+	if said := r.tamp("backup", "delete", id[:16], "--yes"); !strings.Contains(said, "Kept the files of "+id) {
+		t.Errorf("it said %q", said)
+	}
+	r.wantFailure("give its id and --yes", "backup", "delete", id[:16], "--yes")
+	r.wantFailure("give its id and --yes", "backup", "delete", id)
+	r.tamp("backup", "delete", id, "--yes")
+	r.awaitBackups()
+}

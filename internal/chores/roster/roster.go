@@ -37,6 +37,7 @@ func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard S
 		return backup.NewVault(store, settings), err
 	}
 	stamper := stamp.New(env, genesis, id, shard, func(config *tampv1.Store) (stamp.Store, error) { return open(config) }, log)
+	stamper.Family = backup.FamilyOf(genesis, id, openVault)
 	guard := struct {
 		*stamp.Stamper
 		*backup.Claims

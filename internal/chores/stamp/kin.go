@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -14,7 +15,7 @@ import (
 // the others' exports. Unrelated clusters may share a root too, and have tables of the same ids and names. So each shard
 // leaves its origin beside its stamps:
 //
-//	ROOT/stamps/CLUSTER/SHARD/origin-INCARNATION-COUNTER
+//	ROOT/stamps/CLUSTER/SHARD/origin-INCARNATION-COUNTER-BACKUP
 
 // An origin says where a cluster's shard comes from.
 type origin struct {
@@ -22,9 +23,14 @@ type origin struct {
 	lineage uint32
 	// The shard has no file with a later token from a cluster that it descends from.
 	inherited uint64
+	// For a restored cluster, the number of the newest backup under the root when it began.
+	newestBackup uint64
 }
 
-const originFormat = "origin-%08x-%d"
+const (
+	originFormat = "origin-%08x-%d-%d"
+	anyToken     = math.MaxUint64
+)
 
 func (r Records) stamps(shard uint32) string {
 	return fmt.Sprintf("%s/stamps/%016x/%d/", r.Root, r.Cluster, shard)
@@ -34,7 +40,7 @@ func (r Records) stamps(shard uint32) string {
 func (r Records) origin(ctx context.Context, shard uint32) (o origin, found bool, err error) {
 	err = r.Store.Walk(ctx, r.stamps(shard)+"origin-", func(object s3store.Entry) {
 		var parsed origin
-		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Path, r.stamps(shard)), originFormat, &parsed.lineage, &parsed.inherited); err == nil {
+		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Path, r.stamps(shard)), originFormat, &parsed.lineage, &parsed.inherited, &parsed.newestBackup); err == nil {
 			o, found = parsed, true
 		}
 	})
@@ -42,22 +48,31 @@ func (r Records) origin(ctx context.Context, shard uint32) (o origin, found bool
 }
 
 // noteOrigin leaves an origin that is there, since a later one could only be less exact.
-func (r Records) noteOrigin(ctx context.Context, shard uint32, o origin) error {
+func (r Records) noteOrigin(ctx context.Context, shard uint32, o origin, family Family) error {
 	if _, found, err := r.origin(ctx, shard); found || err != nil {
 		return err
 	}
-	return putEmpty(ctx, r.Store, r.stamps(shard)+fmt.Sprintf(originFormat, o.lineage, o.inherited))
+	if family.Parent != 0 {
+		backups, err := family.Backups(ctx)
+		if err != nil {
+			return err
+		}
+		for _, b := range backups {
+			o.newestBackup = max(o.newestBackup, b.Number)
+		}
+	}
+	return putEmpty(ctx, r.Store, r.stamps(shard)+fmt.Sprintf(originFormat, o.lineage, o.inherited, o.newestBackup))
 }
 
 // A relative is another cluster that may name this one's files.
 type relative struct {
 	Records
-	inherited uint64
-	// proven is false if either origin is unknown, so that it may be a stranger.
+	origin
+	// proven is false if it may be a stranger.
 	proven bool
 }
 
-// relatives returns those that have exports, or revocations. A cluster of unknown origin counts as one that may have inherited anything.
+// relatives returns those that have exports, or revocations. A cluster of which nothing is known counts as one that may have inherited anything.
 func (r Records) relatives(ctx context.Context, kind string, shard uint32) (found []relative, err error) {
 	clusters, err := r.othersWith(ctx, kind)
 	if err != nil || len(clusters) == 0 {
@@ -67,20 +82,45 @@ func (r Records) relatives(ctx context.Context, kind string, shard uint32) (foun
 	if err != nil {
 		return nil, err
 	}
+	met, err := r.meetings(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
 	for _, other := range clusters {
+		meeting, hasMet := met[other.Cluster]
 		switch theirs, known, err := other.origin(ctx, shard); {
 		case err != nil:
 			return nil, err
-		case !known || !knowsOwn:
-			found = append(found, relative{other, math.MaxUint64, false})
-		case theirs.lineage == own.lineage:
-			found = append(found, relative{other, theirs.inherited, true})
+		case known && knowsOwn:
+			if theirs.lineage == own.lineage {
+				found = append(found, relative{other, theirs, true})
+			}
+		case !hasMet:
+			found = append(found, relative{other, origin{inherited: anyToken}, false})
+		case meeting.kinship != unrelated:
+			found = append(found, relative{other, origin{inherited: meeting.counter}, meeting.kinship == related})
 		}
 	}
 	return found, nil
 }
 
-// othersWith returns the other clusters that have records of a kind. It asks for one page of each, at most.
+// forebears returns the relatives whose records of a kind a restored cluster takes for its own. Its parent is not enough,
+// since a backup may have been restored before. It leaves out a drill that was cleared away: one that began before the
+// backup was made, so that the parent went on beside it, and of which no backup knows any more.
+func (r Records) forebears(ctx context.Context, kind string, shard uint32, family Family) ([]relative, error) {
+	relatives, err := r.relatives(ctx, kind, shard)
+	if err != nil || len(relatives) == 0 {
+		return nil, err
+	}
+	backups, err := family.Backups(ctx)
+	return slices.DeleteFunc(relatives, func(other relative) bool {
+		cleared := other.newestBackup < family.Source && !slices.ContainsFunc(backups, func(b Backup) bool { return b.knows(other.Cluster) })
+		// A stranger may have a table of the same id and name, but no credential of the same digest. The files of its export are held anyway.
+		return other.Cluster != family.Parent && (cleared || kind == exportsFolder && !other.proven)
+	}), err
+}
+
+// othersWith returns the other clusters that have objects in one of this package's folders. It asks for one page of each, at most.
 func (r Records) othersWith(ctx context.Context, kind string) (others []Records, err error) {
 	folder := r.Root + "/" + kind + "/"
 	for after := ""; ; {
@@ -116,6 +156,8 @@ type Export struct {
 	Table catalog.TableID
 	// Of the files that the reader's own cluster wrote, it names none with a later token.
 	Through uint64
+	// Proven is false if the cluster may be a stranger, so that ending the table's export leaves the record.
+	Proven bool
 }
 
 // Of reports whether it is the export of this table, and not of another that has the same id in the other cluster.
@@ -128,7 +170,7 @@ func (r Records) RelatedExports(ctx context.Context, shard uint32) (exports []Ex
 	relatives, err := r.relatives(ctx, exportsFolder, shard)
 	for _, other := range relatives {
 		err := r.Store.Walk(ctx, other.exports(shard), func(object s3store.Entry) {
-			e := Export{Path: object.Path, Through: other.inherited}
+			e := Export{Path: object.Path, Through: other.inherited, Proven: other.proven}
 			if _, err := fmt.Sscanf(strings.TrimPrefix(e.Path, other.exports(shard)), "%d-", &e.Table); err == nil {
 				exports = append(exports, e)
 			}

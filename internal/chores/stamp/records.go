@@ -29,6 +29,7 @@ import (
 // A shard takes them back into its catalog only after it has lost history.
 
 const (
+	stampsFolder      = "stamps"
 	exportsFolder     = "exports"
 	revocationsFolder = "revocations"
 	parallelRecords   = 16
@@ -38,7 +39,7 @@ const (
 func IsRecord(root, object string) bool {
 	rest, underRoot := strings.CutPrefix(object, root+"/")
 	folder, _, _ := strings.Cut(rest, "/")
-	return underRoot && slices.Contains([]string{"stamps", exportsFolder, revocationsFolder, "lineages"}, folder)
+	return underRoot && slices.Contains([]string{stampsFolder, exportsFolder, revocationsFolder, "lineages"}, folder)
 }
 
 // Records are one cluster's exports and revocations in a store.
@@ -54,6 +55,10 @@ func (r Records) exports(shard uint32) string {
 
 func (r Records) revocations() string {
 	return fmt.Sprintf("%s/%s/%016x/", r.Root, revocationsFolder, r.Cluster)
+}
+
+func (r Records) lineage(firstIncarnation uint32) string {
+	return fmt.Sprintf("%s/lineages/%08x", r.Root, firstIncarnation)
 }
 
 func exportName(id uint64, table string) string {
@@ -131,8 +136,11 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 	if err != nil {
 		return err
 	}
-	own := s.records(store, v)
-	if err := own.noteOrigin(ctx, s.id, from); err != nil {
+	own, family := s.records(store, v), s.Family(v.settings, v.firstIncarnation)
+	if err := own.noteOrigin(ctx, s.id, from, family); err != nil {
+		return err
+	}
+	if err := s.meet(ctx, own, family); err != nil {
 		return err
 	}
 	if err := s.share(ctx, own, v, exports, exportsFolder, func(r Records) string { return r.exports(s.id) }); err != nil {
@@ -144,7 +152,7 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 	if s.reconciledAt = s.env.Now(); s.id != catalog.BackupShard || v.current {
 		return nil
 	}
-	return putEmpty(ctx, store, fmt.Sprintf("%s/lineages/%08x", own.Root, v.firstIncarnation))
+	return putEmpty(ctx, store, own.lineage(v.firstIncarnation))
 }
 
 // share reconciles the facts of one kind, which the store keeps in a folder for each cluster.
@@ -153,10 +161,9 @@ func (s *Stamper) share(ctx context.Context, own Records, v view, facts []fact, 
 		return nil
 	}
 	clusters := []relative{{Records: own}}
-	// A restored cluster reads its relatives' records once, and from then on has its own. Its parent is not enough, since
-	// the same backup may have been restored before.
+	// A restored cluster reads its relatives' records once, and from then on has its own.
 	if v.lostHistory && !v.everStamped && s.genesis.GetRestoredFrom() != "" {
-		relatives, err := own.relatives(ctx, kind, s.id)
+		relatives, err := own.forebears(ctx, kind, s.id, s.Family(v.settings, v.firstIncarnation))
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,8 @@ type Stamper struct {
 	log     *slog.Logger
 	// Accepting, if set, runs once an operator has accepted a store, before its first stamp is named.
 	Accepting func(context.Context) error
+	// Family must be set. It tells the shard of its descent, which only backups show.
+	Family func(settings *tampv1.Settings, lineage uint32) Family
 	// hurried asks for a stamp before its time.
 	hurried atomic.Bool
 	// Only the chore uses these.
