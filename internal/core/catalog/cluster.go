@@ -54,6 +54,9 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 	}
 	if rises {
 		c.cancelReordering()
+		for t := range c.TablesAfter(0) {
+			c.touch(t) // Its digest now covers more.
+		}
 	}
 	c.cluster = next
 	return &wire.Outcome{Cluster: c.Cluster()}

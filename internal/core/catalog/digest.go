@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,6 +16,9 @@ import (
 //
 // The digest is made of sums, of a hash of each run, garbage record, producer, lease and verdict. So it is kept up
 // as they come and go, and a replica that loads a snapshot works out the same one from scratch. It is never stored.
+//
+// Replicas of different releases compare it, so level 1 keeps its own, which leaves out much. From level 2 it covers all
+// that a snapshot has. What is small, or soon gone, is hashed at each checkpoint in the form in which it is saved.
 
 const (
 	// A checkpoint is taken before the first entry of each such period of shard time.
@@ -27,6 +32,19 @@ type digests struct {
 	changed     []*Table
 	leases      uint64
 	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
+	buf         []byte
+}
+
+type savedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (d *digests) hash(m savedMessage) uint64 {
+	size := m.SizeVT()
+	d.buf = slices.Grow(d.buf[:0], size)[:size]
+	_, _ = m.MarshalToSizedBufferVT(d.buf) // Only a buffer that is too small makes it fail.
+	return xxhash.Sum64(d.buf)
 }
 
 // mix hashes a few numbers. It is far cheaper than hashing their bytes.
@@ -55,8 +73,37 @@ func flagBits(flags ...bool) (word uint64) {
 
 func (t *tableState) digest() uint64 {
 	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
-		t.runs.Digest(), t.producerSum+t.emptied.digest(), t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
+		t.runs.Digest(), t.producerSum, t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
 		uint64(len(t.kept)), uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
+}
+
+func (c *Catalog) digestOf(t *Table) uint64 {
+	if !c.AtLevel2() {
+		return t.digest()
+	}
+	header := t.header()
+	header.Emptied = nil
+	return mix(t.digest(), c.digests.hash(header), t.summarySum, t.emptied.sum, t.keptSum, t.unneeded.Digest())
+}
+
+// digestOfRest covers what level 1 leaves out, apart from the tables.
+func (c *Catalog) digestOfRest() uint64 {
+	d := &c.digests
+	var leases, jobs, pages uint64
+	saved := &wire.SavedLease{}
+	for l := range c.leases.all {
+		leases += d.hash(l.save(saved))
+		if l.job != nil {
+			jobs += d.hash(l.job.save())
+		}
+	}
+	for _, j := range c.waiting {
+		jobs += d.hash(j.save())
+	}
+	for _, p := range c.verdicts.pages.All {
+		pages += mix(p.number, uint64(p.closedMs))
+	}
+	return mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum)
 }
 
 func (l *lease) digest() uint64 {
@@ -71,19 +118,23 @@ func (c *Catalog) visitChanged() {
 		d.tables -= t.digested
 		t.digested, t.undigested = 0, false
 		if !c.forgotten(t.table) {
-			t.digested = t.digest()
+			t.digested = c.digestOf(t)
 		}
 		d.tables += t.digested
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
 }
 
-// Digest returns a digest of the replicated state. It visits the tables that changed since the last call.
+// Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and from level 2 every lease and job.
 func (c *Catalog) Digest() uint64 {
 	c.visitChanged()
 	d := &c.digests
-	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
+	digest := mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
 		c.lastTable, uint64(c.lastJob), c.lastCounter, c.cluster.Version, c.credentials.List.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
+	if c.AtLevel2() {
+		return mix(digest, c.digestOfRest())
+	}
+	return digest
 }
 
 // checkpointBefore precedes an entry with this time.

@@ -36,6 +36,27 @@ func TestACheckpointShowsOneChangedByteOfAFilesName(t *testing.T) {
 	}
 }
 
+func TestTheDigestShowsADifferenceInALeasesDeadline(t *testing.T) {
+	c := New(0, 1, nil)
+	applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	pin := applyOne(c, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}}).GetLease().GetToken()
+	sound := c.Digest()
+	c.leases.find(pin.GetCounter()).deadlineMs ^= 1 << 12
+	if c.Digest() == sound {
+		t.Error("a replica with a flipped bit has the digest of a sound one")
+	}
+}
+
+func TestTheRiseToLevel2WidensTheDigestOfIdleTables(t *testing.T) {
+	c := NewAtLevel(wire.BaseLevel, 0, 1, nil)
+	churn(t, c, 3)
+	reloaded(t, c)
+	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
+	if want, got := lastCheckpoint(reloaded(t, c)), lastCheckpoint(c); !proto.Equal(got, want) {
+		t.Errorf("a replica that restarted has %v, and one that did not %v", want, got)
+	}
+}
+
 func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
 	c := New(0, 1, nil)
 	churn(t, c, 3)

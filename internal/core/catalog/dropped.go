@@ -55,7 +55,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.history.wake()
 	t.dropped = true
 	c.epoch++
-	t.producers, t.producerSum = newProducers(), 0
+	t.producers, t.producerSum, t.summarySum = newProducers(), 0, 0
 	delete(c.byName, req.GetTable())
 	c.droppedIDs[req.GetTable()] = t.table
 	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}

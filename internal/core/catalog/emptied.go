@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -22,21 +24,23 @@ const (
 type emptiedCells struct {
 	latest    []*wire.EmptiedCell // Oldest first. Images share it, so it is only appended to or cut at the front.
 	forgotten Version
+	sum       uint64 // See digest.go.
 }
 
-// digest is 0 for a table that has none, as every table at level 1.
-func (e *emptiedCells) digest() uint64 {
-	if n := len(e.latest); n > 0 {
-		return mix(uint64(n), uint64(e.forgotten), e.latest[n-1].Written, uint64(e.latest[n-1].Window))
-	}
-	return uint64(e.forgotten)
+func (e *emptiedCells) add(cell *wire.EmptiedCell) {
+	e.latest = append(e.latest, cell)
+	e.sum += digestOfEmptied(cell)
+}
+
+func digestOfEmptied(cell *wire.EmptiedCell) uint64 {
+	return mix(xxhash.Sum64String(cell.Partition), uint64(cell.Window), cell.Written, flagBits(cell.Merged), cell.Version, uint64(cell.AgeMs))
 }
 
 // noteEmptied follows the raising of the table's version.
 func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
 	if c.AtLevel2() {
 		c.forgetEmptied(t, maxEmptiedCells-1)
-		t.emptied.latest = append(t.emptied.latest, &wire.EmptiedCell{
+		t.emptied.add(&wire.EmptiedCell{
 			Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.version), AgeMs: c.ageMs,
 		})
 	}
@@ -45,6 +49,7 @@ func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool)
 func (c *Catalog) forgetEmptied(t *Table, keep int) {
 	e := &t.emptied
 	for len(e.latest) > keep || len(e.latest) > 0 && e.latest[0].AgeMs < c.ageMs-emptiedMemoryMs {
+		e.sum -= digestOfEmptied(e.latest[0])
 		e.forgotten, e.latest = max(e.forgotten, Version(e.latest[0].Written)), e.latest[1:]
 	}
 	if len(e.latest) == 0 {

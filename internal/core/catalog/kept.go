@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -120,11 +122,14 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 	c.buf = record
 }
 
+func (k keptRuns) digest() uint64 { return mix(k.first, k.last, xxhash.Sum64String(k.record)) }
+
 func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
 	if len(record) > 0 {
 		c.touch(t)
 		k.record = string(record)
 		t.kept, t.keptBytes = append(t.kept, k), t.keptBytes+k.bytes()
+		t.keptSum += k.digest()
 	}
 }
 
@@ -174,6 +179,7 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 		files += int(k.count())
 		c.touch(t)
 		t.keptBytes -= k.bytes()
+		t.keptSum -= k.digest()
 	}
 	done = i == len(t.kept)
 	if files > 0 {

@@ -25,6 +25,7 @@ const (
 // releasing it from one would delete it under the other. A collision can only refuse a path.
 type ledger struct {
 	entries btree.Map[uint64, ledgerEntry]
+	sum     uint64 // See digest.go.
 }
 
 type ledgerEntry struct {
@@ -42,8 +43,17 @@ func (l *ledger) get(path string) (ledgerEntry, bool) {
 	return e, true
 }
 
-func (l *ledger) set(path string, e ledgerEntry) { l.entries.Set(xxhash.Sum64String(path), e) }
-func (l *ledger) copy() ledger                   { return ledger{*l.entries.Copy()} }
+func (e ledgerEntry) digest(hash uint64) uint64 { return mix(hash, uint64(e.table), e.fingerprint) }
+
+func (l *ledger) set(path string, e ledgerEntry) {
+	hash := xxhash.Sum64String(path)
+	if old, had := l.entries.Set(hash, e); had {
+		l.sum -= old.digest(hash)
+	}
+	l.sum += e.digest(hash)
+}
+
+func (l *ledger) copy() ledger { return ledger{*l.entries.Copy(), l.sum} }
 
 func (l *ledger) pages() uint64 {
 	return uint64((l.entries.Len() + ledgerPageEntries - 1) / ledgerPageEntries)
@@ -71,7 +81,9 @@ func (l *ledger) loadPage(from *snapshotReader) error {
 		return errors.New("a page of imported paths is cut short")
 	}
 	for r.More() {
-		l.entries.Load(r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()})
+		hash, e := r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()}
+		l.entries.Load(hash, e)
+		l.sum += e.digest(hash)
 	}
 	return nil
 }

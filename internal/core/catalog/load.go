@@ -85,7 +85,10 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
-	t.forgetMs, t.emptied = h.GetForgetMs(), emptiedCells{h.GetEmptied(), Version(h.GetForgottenWritten())}
+	t.forgetMs, t.emptied.forgotten = h.GetForgetMs(), Version(h.GetForgottenWritten())
+	for _, cell := range h.GetEmptied() {
+		t.emptied.add(cell)
+	}
 	if t.forgetMs != 0 {
 		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
 	}

@@ -36,8 +36,14 @@ func (t *tableState) setProducer(name string, p producer) {
 	hash := xxhash.Sum64String(name)
 	if old, had := t.producers.Set(name, p); had {
 		t.producerSum -= mix(hash, old.sequence)
+		t.summarySum -= old.digestOfSummaries(hash)
 	}
 	t.producerSum += mix(hash, p.sequence)
+	t.summarySum += p.digestOfSummaries(hash)
+}
+
+func (p producer) digestOfSummaries(nameHash uint64) uint64 {
+	return mix(nameHash, xxhash.Sum64String(p.first), xxhash.Sum64String(p.recent))
 }
 
 // compare holds a replay of a committed sequence against its original. One that is forgotten neither differs nor is alike.

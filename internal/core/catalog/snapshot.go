@@ -100,33 +100,55 @@ func (c *Catalog) freezeAllButStale() *frozen {
 		f.jobs = append(f.jobs, *j)
 	}
 	for l := range c.leases.all {
-		saved := &wire.SavedLease{
-			Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
-			DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
-			Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
-		}
 		if l.job != nil {
-			saved.Job = uint64(l.job.ID)
 			f.jobs = append(f.jobs, *l.job)
 		}
-		f.leases = append(f.leases, saved)
+		f.leases = append(f.leases, l.save(&wire.SavedLease{}))
 	}
 	c.verdicts.epoch++
 	for _, p := range c.verdicts.pages.All {
 		f.pages = append(f.pages, *p)
 	}
-	f.header = &wire.CatalogHeader{
+	f.header = c.header()
+	f.header.Jobs = uint64(len(f.jobs))
+	return f
+}
+
+// header leaves out the number of jobs.
+func (c *Catalog) header() *wire.CatalogHeader {
+	return &wire.CatalogHeader{
 		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, Promise: c.promise, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
 		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
-		Tables: uint64(c.tables.Len()), Jobs: uint64(len(f.jobs)), Leases: uint64(len(f.leases)), VerdictPages: uint64(len(f.pages)),
+		Tables: uint64(c.tables.Len()), Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
 		Stamps:      c.stamps,
 	}
-	return f
+}
+
+// save overwrites a message, and returns it.
+func (l *lease) save(to *wire.SavedLease) *wire.SavedLease {
+	*to = wire.SavedLease{
+		Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
+		DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
+		Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
+	}
+	if l.job != nil {
+		to.Job = uint64(l.job.ID)
+	}
+	return to
+}
+
+func (j *Job) save() *wire.SavedJob {
+	return &wire.SavedJob{
+		Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
+		Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
+		Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
+		Merge: uint64(j.merge.ID()), Part: j.part,
+	}
 }
 
 func (f *frozen) WriteTo(to io.Writer) (int64, error) {
@@ -138,12 +160,7 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 		return w.err == nil
 	})
 	for _, j := range sorted(f.jobs, func(j Job) uint64 { return uint64(j.ID) }) {
-		w.message(&wire.SavedJob{
-			Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
-			Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
-			Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
-			Merge: uint64(j.merge.ID()), Part: j.part,
-		})
+		w.message(j.save())
 	}
 	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {
 		w.message(l)
@@ -193,17 +210,22 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 	w.count(w.out.Write(b))
 }
 
-func (w *snapshotWriter) table(im *Image) {
-	header := &wire.TableHeader{
-		Spec: im.spec, Version: uint64(im.version), LastPosition: uint64(im.lastPosition),
-		Dropped: im.dropped, MergingPaused: im.mergingPaused, DeletingPaused: im.deletingPaused, Exported: im.exported, Revision: im.revision,
-		Collected: im.garbage.Collected(), Held: im.garbage.SavedHeld(),
-		ImportedRuns: im.importedRuns, Importing: im.importing, Released: im.unneeded.Collected(),
-		Kept:      uint64(len(im.kept)),
-		Retention: im.retention, Forced: im.forced, RecentAlters: im.recentAlters,
-		Id: uint64(im.table), ForgetMs: im.forgetMs, OptionsRevision: im.optionsRevision, LowestWindow: im.lowestWindow, Marks: saveMarks(im.runs.Marks),
-		IngestedBytes: im.ingestedBytes, MergedBytes: im.mergedBytes, Emptied: im.emptied.latest, ForgottenWritten: uint64(im.emptied.forgotten),
+// header leaves out the producers.
+func (t *tableState) header() *wire.TableHeader {
+	return &wire.TableHeader{
+		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
+		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
+		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(),
+		ImportedRuns: t.importedRuns, Importing: t.importing, Released: t.unneeded.Collected(),
+		Kept:      uint64(len(t.kept)),
+		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
+		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
+		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
 	}
+}
+
+func (w *snapshotWriter) table(im *Image) {
+	header := im.header()
 	im.producers.Scan(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))
 		return true

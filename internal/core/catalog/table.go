@@ -64,9 +64,11 @@ type tableState struct {
 
 	imports
 	producers   *btree.Map[string, producer]
-	producerSum uint64     // See digest.go.
+	producerSum uint64 // For this and the other sums, see digest.go.
+	summarySum  uint64
 	kept        []keptRuns // Images share it, so it is only appended to or replaced.
 	keptBytes   uint64
+	keptSum     uint64
 	marked      markedRuns
 	emptied     emptiedCells
 	// These are replaced, never changed. See rememberAlter.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -36,4 +37,18 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	if report(leader, 3); read(named) != nil {
 		t.Error("a member that agrees again does not serve")
 	}
+}
+
+func TestKnownBugADamagedReplicaAnswersUntilItIsCompared(t *testing.T) {
+	g := newTrio()
+	m := g[g.run(5*time.Second)%3] // A follower.
+	m.catalog.Apply(&wire.Entry{Commands: []*wire.Command{createTable("never made")}})
+	var wrong error
+	m.Read(m.now, func(c *catalog.Catalog, err error) {
+		if err == nil && c.Table("never made") != nil {
+			wrong = errors.New("a replica answered from a state that no other has")
+		}
+	})
+	g.run(time.Second)
+	known.Bug(t, wrong)
 }
