@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 // A call is one request, from when it is asked until it is answered or given up, however often it is sent.
 type call struct {
 	kind callKind
+	// Most calls name their shard, or else their table.
+	hasShard bool
+	shard    uint32
+	table    string
 	// encoded is a tampv1.Call with no id. The caller's goroutine encodes it, while the request is still in its cache.
 	encoded  []byte
 	tooLarge bool
@@ -72,12 +77,18 @@ func (c *call) encode(request *tampv1.Call) {
 		}
 	} else if request.GetRenew() != nil {
 		c.kind = renewKind
+	} else if release := request.GetRelease(); release != nil {
+		c.hasShard, c.shard = true, release.GetToken().GetShard()
+	} else if block := request.GetTakeBlock(); block != nil {
+		c.hasShard, c.shard = true, block.GetShard()
 	}
+	c.table = cmp.Or(request.GetBeginIngest().GetTable(), request.GetPin().GetTable())
 	c.encoded, _ = codec.Append(c.encoded[:0], &tampv1.Call{Request: request.GetRequest()}) // Generated encoders do not fail.
 	c.tooLarge = len(c.encoded) > maxCallBytes
 }
 
 func (c *call) encodeCommit(commit *tampv1.CommitRequest) {
+	c.hasShard, c.shard = true, commit.GetToken().GetShard()
 	c.kind, c.encoded = commitKind, codec.AppendCommit(c.encoded[:0], commit)
 	c.tooLarge = len(c.encoded) > maxCallBytes || len(c.encoded) > frameBytes && partsOf(commit) > codec.MaxParts/4
 }

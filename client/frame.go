@@ -62,12 +62,16 @@ func (s *session) take(st *stream, frame []sending) []sending {
 	return frame
 }
 
-func (s *session) hasNext() bool { return len(s.renewals) > 0 || len(s.queue) > 0 && !s.owedTooMuch() }
+func (s *session) hasNext() bool {
+	return len(s.renewals)+len(s.ahead) > 0 || len(s.queue) > 0 && !s.owedTooMuch()
+}
 
 func (s *session) pop() *call {
 	from := &s.queue
 	if len(s.renewals) > 0 {
 		from = &s.renewals
+	} else if len(s.ahead) > 0 {
+		from = &s.ahead
 	}
 	c := (*from)[0]
 	(*from)[0] = nil

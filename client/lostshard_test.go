@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -32,6 +31,47 @@ func TestResultsThatWaitForALostShardHoldUpNoOthers(t *testing.T) {
 				wrong = nil
 			}
 		}
-		known.Bug(t, wrong)
+		if wrong != nil {
+			t.Error(wrong)
+		}
+	})
+}
+
+func TestALostShardsWaitingCallsStayInTheClientWhileOthersPass(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		const lost, healthy = 20_000, 1000
+		commit := func(shard uint32, calls uint64) {
+			for counter := range calls {
+				go func() {
+					_, _ = c.Commit(ctx, &tampv1.CommitRequest{Token: &tampv1.Token{Shard: shard, Counter: counter}})
+				}()
+			}
+		}
+		unanswered, answered := 0, map[uint64]bool{}
+		commit(0, lost)
+		for unanswered < 8192 {
+			frame, _ := cluster.Within(time.Second)
+			unanswered += len(frame.Calls)
+		}
+		commit(1, healthy)
+		for end := time.Now().Add(time.Minute); len(answered) < healthy && time.Now().Before(end); {
+			frame, _ := cluster.Within(100 * time.Millisecond)
+			all := len(frame.Calls)
+			frame.Calls = slices.DeleteFunc(frame.Calls, func(call *tampv1.Call) bool { return call.GetCommit().GetToken().GetShard() == 0 })
+			unanswered += all - len(frame.Calls)
+			var answers []*tampv1.Answer
+			for _, call := range frame.Calls {
+				answered[call.GetCommit().GetToken().GetCounter()] = true
+				answers = append(answers, scripted.Verdict(tampv1.VerdictKind_VERDICT_KIND_COMMITTED))
+			}
+			if len(answers) > 0 {
+				frame.Answer(answers...)
+			}
+		}
+		if len(answered) != healthy || unanswered != 8192 {
+			t.Errorf("%d results for the healthy shard were sent, and %d for the lost one", len(answered), unanswered)
+		}
 	})
 }

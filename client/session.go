@@ -58,7 +58,8 @@ type session struct {
 	queue   []*call
 	// renewals go ahead of the queue, which waits while the node owes too many answers.
 	renewals []*call
-	owed     struct{ calls, bytes int }
+	ahead    []*call // So do these, after the renewals. See overtake.
+	owed     owing
 	sent     map[uint64]sending
 	resting  restingCalls
 	trouble  error // Why the last stream ended, until a node serves again.
@@ -229,6 +230,7 @@ func (s *session) age(st *stream) {
 		}
 	}
 	s.requeue(st, lost)
+	s.overtake()
 }
 
 // requeue puts the calls with these ids at the head of the queue, in their first order, behind declines of
@@ -274,6 +276,7 @@ func (s *session) detach(st *stream, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stream, s.trouble = nil, why
+	s.queue, s.ahead = append(s.ahead, s.queue...), nil
 	var ids []uint64
 	for id, sent := range s.sent {
 		if sent.call.id == id && !sent.call.over {
@@ -319,7 +322,7 @@ func (s *session) close() {
 // answerAll ends every call that is waiting.
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
-	all := slices.Concat(s.renewals, s.queue)
+	all := slices.Concat(s.renewals, s.ahead, s.queue)
 	for _, sent := range s.sent {
 		all = append(all, sent.call)
 	}
@@ -333,7 +336,7 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 			open = append(open, c)
 		}
 	}
-	s.queue, s.renewals = nil, nil
+	s.queue, s.ahead, s.renewals = nil, nil, nil
 	clear(s.sent)
 	s.owed.calls, s.owed.bytes = 0, 0
 	s.resting = restingCalls{}

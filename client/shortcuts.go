@@ -120,7 +120,7 @@ func (r *router) update(now time.Duration) {
 func (s *session) state() (*stream, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stream, len(s.queue) + s.owed.calls
+	return s.stream, len(s.queue) + len(s.ahead) + s.owed.calls
 }
 
 // awaitUse parks a shortcut that has no calls, until it has some or is wanted. It reports whether it had none.

@@ -35,6 +35,5 @@ The first is no longer an engine of sorted files with background merges. So "eve
 | Syncs of 400 ms to a second make starts late | A start waits for the entry under way, and then for its own. Overlapping them would halve that. | `TestJobsStartWithinASecondWhileEverySyncIsSlow` |
 | One member that is short of CPU makes starts late until the balancer acts | A quicker handover, which [must not flap](bugs/balancer-flaps-beside-a-large-heap.md) | `TestJobsStartWithinASecondBesideOneStarvedMember` |
 | A job that lost four leases backs off, and after five it is split or quarantined | Telling a job that kills its workers from workers that die. Without a backoff, such a job would take down a worker with each lease. | `TestAJobIsReassignedWithinASecondThoughFourWorkersLostIt` |
-| One client's 8,192 calls, or 8 MiB, for a lost shard hold up its others | The client would have to know each call's shard and which shards are lost, and hold those calls back. A fixed share for each shard is not enough, since one group's loss can take half of them. | `TestResultsThatWaitForALostShardHoldUpNoOthers` |
-| A pin ends after an hour even if it is renewed | Dropping the limit, which guards against a reader that leaks its pin. It is the setting `max-pin`. | `TestAPinLastsWhileItIsRenewed` |
+| A pin [ends after an hour](bugs/a-long-read-lost-its-pin.md) even if it is renewed | Dropping the limit, which guards against a reader that leaks its pin. It is the setting `max-pin`. | `TestAPinLastsWhileItIsRenewed` |
 | Jobs started 1 to 26 s late with 20 million files, at 16 times the brief's rate | Not traced. The balancer's needless moves were a likely cause, since each new leader scans its tables. The run has not been repeated. | No deterministic test shows it |

@@ -20,6 +20,8 @@ const (
 	maxOpenLeases       = 500_000
 	// Ingests and pins leave the rest to jobs, so no client can stop merging.
 	maxClientLeases = 400_000
+	// Many leaks together can take all of those. A table and a client that hold few then draw on a reserve.
+	reservedLeases, fewOfTable, fewOfOwner = 64_000, 16, 1024
 	// Tokens of blocks can become leases without admission, so they are bounded too. A writer that gets no block
 	// goes through BeginIngest.
 	maxUnspentTokens = 200_000
@@ -71,10 +73,14 @@ func (d *Dispatcher) overShare(table string, owner uint64) string {
 		return ""
 	}
 	all, ofTable, ofOwner := d.catalog.ClientLeases(t.ID(), owner)
-	switch free := maxClientLeases - all; {
-	case ofTable >= free:
+	tableLimit, ownerLimit := maxClientLeases-all, maxClientLeases-all
+	if all < maxClientLeases+reservedLeases {
+		tableLimit, ownerLimit = max(tableLimit, fewOfTable), max(ownerLimit, fewOfOwner)
+	}
+	switch {
+	case ofTable >= tableLimit:
 		return fmt.Sprintf("table %q has %d of the shard's %d open ingests and pins, which is its limit: close some", table, ofTable, all)
-	case owner != 0 && ofOwner >= free:
+	case owner != 0 && ofOwner >= ownerLimit:
 		holder := "credential"
 		if wire.CredentialOf(owner) == 0 {
 			holder = "client"

@@ -75,8 +75,18 @@ func TestWithoutCredentialsALeakUnderManyNamesStopsNobodyElse(t *testing.T) {
 			l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{leak}})
 		}
 	}
-	var err error
 	if refusal := l.leader.admit(pinOf("t", wire.AnonymousOwner(name+2))); refusal != nil {
+		t.Fatal(refusal)
+	}
+}
+
+func TestKnownBugALeakOfLeasesStopsOthersInItsOwnTable(t *testing.T) {
+	l, _ := newLone(t, 0)
+	for leak := pinOf("t", wire.AnonymousOwner(2)); l.leader.admit(leak) == nil; {
+		l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{leak}})
+	}
+	var err error
+	if refusal := l.leader.admit(pinOf("t", wire.AnonymousOwner(4))); refusal != nil {
 		err = errors.New(refusal.GetRefusal().GetReason())
 	}
 	known.Bug(t, err)

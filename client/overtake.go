@@ -1,0 +1,64 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+)
+
+// Calls for a shard that has no leader stay unanswered, and can take all that a node may owe. While they do, each tick
+// lets a few calls of every other shard go ahead of the queue. That stays under what stops a node from reading the session.
+var (
+	shardReserve = owing{calls: 128, bytes: 128 << 10}
+	totalReserve = owing{calls: maxOwedCalls * 3 / 2, bytes: maxOwedBytes * 3 / 2}
+)
+
+type owing struct{ calls, bytes int }
+
+func (o *owing) add(bytes int) { o.calls, o.bytes = o.calls+1, o.bytes+bytes }
+
+func (o *owing) reaches(limit owing) bool { return o.calls >= limit.calls || o.bytes >= limit.bytes }
+
+// noShard stands for the calls whose shard the client does not know.
+const noShard = maxShards
+
+func (c *call) shardAmong(shards int) uint32 {
+	switch {
+	case c.table != "" && shards > 0:
+		return rules.ShardOf(c.table, uint32(shards))
+	case c.hasShard:
+		return c.shard % maxShards
+	}
+	return noShard
+}
+
+// overtake keeps the order of each shard's calls. Polls are not owed, so they always go.
+func (s *session) overtake() {
+	if !s.owedTooMuch() || len(s.queue) == 0 || len(s.ahead) > 0 {
+		return
+	}
+	shards, total := min(len(s.client.blocks.credits()), maxShards), s.owed
+	var byShard [noShard + 1]owing
+	for _, sent := range s.sent {
+		if sent.owedBytes > 0 {
+			byShard[sent.call.shardAmong(shards)].add(sent.owedBytes)
+		}
+	}
+	s.queue = slices.DeleteFunc(s.queue, func(c *call) bool {
+		switch own := &byShard[c.shardAmong(shards)]; {
+		case c.over:
+			return true
+		case c.kind == pollKind:
+		case own.reaches(shardReserve) || total.reaches(totalReserve):
+			return false
+		default:
+			own.add(len(c.encoded))
+			total.add(len(c.encoded))
+		}
+		s.ahead = append(s.ahead, c)
+		return true
+	})
+	if len(s.ahead) > 0 {
+		s.signal()
+	}
+}
