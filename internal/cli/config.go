@@ -80,7 +80,7 @@ type configSetCmd struct {
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
 	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
-	AcceptStore     bool `commandLineOnly:"" help:"Take the store for this cluster's own as it is now, after it was rolled back or used by a copy of the cluster, and delete from it again."`
+	AcceptStore     bool `commandLineOnly:"" help:"Take the store for this cluster's own as it is now, after an override, a rollback or its use by a copy of the cluster, and delete from it again. Never give it to a rehearsal."`
 	connectFlags
 	jsonFlag
 }

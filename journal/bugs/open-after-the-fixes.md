@@ -4,7 +4,6 @@
 
 | What happens | Cause |
 | --- | --- |
-| An override on a copy takes the store from a running original, and deletes its files | `StillRuns` takes 9 s without a stamp for death. A cold start is silent for 60 s, and the second release stamps every 30. The two empty newcomers count as originals. |
 | `export --backup` succeeds without its stamp after a reboot | The command drops the result of `ConfirmExport`. The simulator excuses any unconfirmed export. |
 | An unrelated cluster's old export stops a table's deleting | A cluster with no recorded origin counts as a relative. New with the fix for related clusters. |
 | A full store cannot be freed by deleting backups | The record of the deletion is written first. New. |

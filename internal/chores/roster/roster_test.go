@@ -185,6 +185,7 @@ func TestAnOverrideBesideAnEmptyStoreWaitsForTheRightOne(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.wantTrouble("empty")
 		c.store.mount(own)
+		c.acceptOverride()
 		time.Sleep(time.Minute)
 		c.wantTrouble("")
 	})

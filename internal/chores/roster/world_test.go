@@ -242,11 +242,10 @@ func (c *cluster) snapshot() *catalog.Catalog {
 	return copied
 }
 
-// override goes back to an old catalog.
+// override goes back to an old catalog, with an operator who says that the cluster is the only one.
 func (c *cluster) override(old *catalog.Catalog) *cluster {
 	c.stop()
-	old.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 0xb2, SuspendCredentials: true}}}}})
-	return start(c.T, chores.Machine{}, c.store, c.genesis, old)
+	return c.overrideCopy(old).acceptOverride()
 }
 
 // restore starts another cluster from a backup.

@@ -26,6 +26,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -95,14 +96,18 @@ type view struct {
 	// The first incarnation is the same in every cluster that was restored from this one's backups.
 	firstIncarnation, incarnation uint32
 
-	everStamped, current, lostHistory, coldStart bool
+	everStamped, current, lostHistory, coldStart, overridden bool
 }
 
-func (v *view) take(c *catalog.Catalog) {
-	*v = view{
-		stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
-		firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
-		everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
+// into returns a function that takes a view.
+func (s *Stamper) into(v *view) func(*catalog.Catalog) {
+	return func(c *catalog.Catalog) {
+		*v = view{
+			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
+			firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
+			everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
+			overridden: c.Incarnation() != rules.FirstIncarnation(s.genesis, s.id),
+		}
 	}
 }
 
@@ -197,7 +202,7 @@ func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stam
 
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.
 func (v view) judge(found []stamp) error {
-	written, named := stampOf(v.stamps.GetWritten()), stampOf(v.stamps.GetNamed())
+	written, named := stampOf(v.placed()), stampOf(v.stamps.GetNamed())
 	switch {
 	case v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted():
 		return nil
@@ -245,11 +250,14 @@ var errMoving = errors.New("the stamps kept changing while they were listed")
 // Check fails unless the store is up, and nothing shows that it is not the shard's own. It also logs any such sign, for status.
 func (s *Stamper) Check(ctx context.Context) error {
 	var v view
-	if err := s.shard.Inspect(ctx, v.take); err != nil {
+	if err := s.shard.Inspect(ctx, s.into(&v)); err != nil {
 		return err
 	}
-	_, _, err := s.look(ctx, v)
-	return err
+	v, _, err := s.look(ctx, v)
+	if err != nil {
+		return err
+	}
+	return s.awaitAcceptance(ctx, v)
 }
 
 // look lists the stamps, and returns them with a view that they agree with.
@@ -268,24 +276,31 @@ func (s *Stamper) look(ctx context.Context, v view) (view, []stamp, error) {
 			return v, found, err
 		}
 		before := v
-		if err := s.shard.Read(ctx, v.take); err != nil {
+		if err := s.shard.Read(ctx, s.into(&v)); err != nil {
 			return v, nil, err
 		}
 		// Both are replaced whenever they change.
 		if v.stamps != before.stamps || v.settings != before.settings || v.incarnation != before.incarnation {
 			continue
 		}
-		if trouble.Error() != v.stamps.GetTrouble() {
-			s.log.Error("deleting nothing from the store", "cause", trouble)
-			err = s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: v.stamps.GetWritten(), Trouble: trouble.Error()})
-		}
-		return v, nil, errors.Join(trouble, err)
+		return v, nil, errors.Join(trouble, s.report(ctx, v, trouble))
 	}
 	return v, nil, errMoving
 }
 
+// report logs a trouble, for status.
+func (s *Stamper) report(ctx context.Context, v view, trouble error) error {
+	if trouble.Error() == v.stamps.GetTrouble() {
+		return nil
+	}
+	s.log.Error("deleting nothing from the store", "cause", trouble)
+	return s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: v.stamps.GetWritten(), Trouble: trouble.Error()})
+}
+
 // urgent reports whether an operator has decided that the store is this shard's, so that even a cold start delays no stamp.
-func (v view) urgent() bool { return v.lostHistory || v.stamps.GetTrouble() != "" && !v.current }
+func (v view) urgent() bool {
+	return v.lostHistory || !v.current && (v.everStamped || v.stamps.GetTrouble() != "")
+}
 
 func (s *Stamper) due(v view) bool {
 	switch {
@@ -310,7 +325,7 @@ func (s *Stamper) interval() time.Duration {
 
 func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	var v view
-	if err := s.shard.Inspect(ctx, v.take); err != nil {
+	if err := s.shard.Inspect(ctx, s.into(&v)); err != nil {
 		return idleRest, err
 	}
 	if !s.due(v) {
@@ -331,15 +346,19 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	}
 	// Another leader's step may have come first, so the log says which stamp to write.
 	if err == nil {
-		err = s.shard.Read(ctx, v.take)
+		err = s.shard.Read(ctx, s.into(&v))
 	}
 	if err != nil || !v.current || v.stamps.GetNamed() == nil || v.coldStart && waitsOutColdStart {
 		return idleRest, err
 	}
-	if err := s.write(ctx, v); err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
-		return idleRest, err
+	rest, err := idleRest, s.write(ctx, v)
+	if errors.Is(err, ErrOverridden) {
+		rest, err = acceptanceRest, s.report(ctx, v, ErrOverridden)
 	}
-	return idleRest, s.reconcile(ctx, v, &wire.StampStep{})
+	if err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
+		return rest, err
+	}
+	return rest, s.reconcile(ctx, v, &wire.StampStep{})
 }
 
 // reconcileAfterColdStart does not wait for the next stamp. After an upgrade from the first release, the store has no records.
@@ -363,6 +382,9 @@ func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
 	step := &wire.StampStep{
 		Kind: wire.StampStep_KIND_START, Stamp: &wire.Stamp{Counter: last + seriesGap, Random: s.env.Uint64()},
 		Incarnation: v.incarnation, StoreAccepted: v.settings.GetStoreAccepted(),
+	}
+	if err := s.keepAcceptance(ctx, v); err != nil {
+		return err
 	}
 	if err := s.reconcile(ctx, v, step); err != nil {
 		return err
@@ -393,6 +415,9 @@ func (s *Stamper) write(ctx context.Context, v view) error {
 	}
 	if !slices.Contains(found, stampOf(named)) {
 		return errors.New("the store does not list the stamp that was just written to it")
+	}
+	if err := s.awaitAcceptance(ctx, v); err != nil {
+		return err
 	}
 	if err := s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_WRITTEN, Stamp: named}); err != nil {
 		return err

@@ -51,6 +51,8 @@ type run struct {
 
 	// nodeEpisode is held while nodes are being broken or upgraded.
 	nodeEpisode sync.Mutex
+	// storeSwap is held while the store is the wrong one, or is being accepted.
+	storeSwap sync.Mutex
 
 	log   io.Writer
 	mu    sync.Mutex

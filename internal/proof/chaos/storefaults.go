@@ -28,7 +28,12 @@ var storeFaults = []fault{
 func (r *run) breakStore(ctx context.Context, d *deck) error {
 	// A client retries for 2.5 to 5 s, so the longer of these make attempts fail.
 	hold := between(d.random, time.Second, min(5*time.Second, max(r.duration/4, time.Second)))
-	return r.breakOne(d.deal(), victim{run: r, ctx: ctx, random: d.random, process: r.cluster.Store}, hold)
+	f := d.deal()
+	if f.effect == check.Effect_EFFECT_STORE_LOSS {
+		r.storeSwap.Lock()
+		defer r.storeSwap.Unlock()
+	}
+	return r.breakOne(f, victim{run: r, ctx: ctx, random: d.random, process: r.cluster.Store}, hold)
 }
 
 // stutter lets a process run for a tenth of the time.

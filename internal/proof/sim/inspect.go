@@ -28,6 +28,8 @@ type group struct {
 	outageSince time.Duration
 	// slowSince is the same for a majority with quick disks.
 	slowSince time.Duration
+	// forgetfulAt is when a leader last had lost history that it had yet to read from the store, or 0.
+	forgetfulAt time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
 	entries, catalogs, snapshots map[uint64]uint64
 }
@@ -71,6 +73,11 @@ func (h *host) inspect() {
 	h.status = h.shard.Replica().Status()
 	now := h.status
 	h.inspectMove(before)
+	forgetful := h.leads() && h.shard.Catalog().LostHistory()
+	if forgetful || h.forgetful {
+		h.group.forgetfulAt = h.now
+	}
+	h.forgetful = forgetful
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {

@@ -70,6 +70,8 @@ type host struct {
 	// recovered is true while the latest write says that Raft runs.
 	recovered bool
 	status    replica.Status
+	// forgetful says that it led, and had lost history, after its last advance.
+	forgetful bool
 	// electedAt is when it last began to lead.
 	electedAt time.Duration
 	// compared is the index through which its stored entries have been held against the others'.

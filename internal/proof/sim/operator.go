@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -72,6 +74,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 
 func (o *operator) rest() {
 	o.after(o.between(0, 300*ms), func() {
+		o.acceptOverrides()
 		switch spec := o.anyTable(); {
 		case o.weather.operating > 0 || o.plan.idleOperator:
 		case o.plan.overrides && o.pausedByOverride() != nil:
@@ -95,6 +98,19 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 		return h.shard.Catalog()
 	}
 	return nil
+}
+
+// acceptOverrides leaves the record that package api does, for each shard whose status asks for it.
+func (o *operator) acceptOverrides() {
+	records := stamp.Records{Store: bucket{w: o.world, operator: true}, Root: root, Cluster: o.plan.genesis.GetClusterId()}
+	for _, g := range o.groups {
+		if h := o.leaderOf(g); h != nil && h.shard.Catalog().Stamps().GetTrouble() == stamp.ErrOverridden.Error() {
+			o.reach("store accepted after an override")
+			if err := records.NoteAccepted(context.Background(), g.id, h.shard.Catalog().Incarnation()); err != nil {
+				o.fail("accepting the store: %v", err)
+			}
+		}
+	}
 }
 
 func (w *world) pausedByOverride() *tampv1.TableSpec {

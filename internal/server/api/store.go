@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -77,7 +78,7 @@ func (s *Service) recordsIn(settings *tampv1.Settings) (stamp.Records, error) {
 
 // checkOwnStore fails if a record may have gone to the wrong store. If nothing shows that yet, the shard writes it again later.
 func (s *Service) checkOwnStore(ctx context.Context, records stamp.Records) error {
-	if trouble := s.storeTrouble(ctx); trouble != "" {
+	if trouble := s.storeTrouble(ctx); trouble != "" && trouble != stamp.ErrOverridden.Error() {
 		return errors.New(trouble)
 	}
 	stamped, err := records.Stamped(ctx)
@@ -104,6 +105,29 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings) 
 		defer old.Close()
 		_ = stamp.Records{Store: old, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}.NoteLeft(ctx, after.GetStoreAccepted())
 	}
+}
+
+// noteAccepted tells the shards that an override has left waiting that an operator has accepted the store.
+func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) error {
+	if settings.GetStore().GetEndpoint() == "" {
+		return nil
+	}
+	overview, err := s.Overview(ctx, &tampv1.OverviewRequest{})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	records, err := s.recordsIn(settings)
+	for _, shard := range overview.GetShards() {
+		if id := shard.GetShard(); err == nil && shard.GetIncarnation() != rules.FirstIncarnation(s.node.Genesis(), id) {
+			err = records.NoteAccepted(ctx, id, shard.GetIncarnation())
+		}
+	}
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "the settings are changed, but after an override the store must record that it is accepted; repeat it until it succeeds: %v", err)
+	}
+	return nil
 }
 
 func (s *Service) recordExport(ctx context.Context, table *tampv1.Table) error {

@@ -1,0 +1,116 @@
+package roster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// overrideCopy starts an override whose operator has not accepted the store, and stops nobody.
+func (c *cluster) overrideCopy(old *catalog.Catalog) *cluster {
+	incarnation := 0xb1 + uint32(len(old.Incarnations()))
+	old.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: incarnation, SuspendCredentials: true}}}}})
+	return start(c.T, chores.Machine{}, c.store, c.genesis, old)
+}
+
+// acceptOverride leaves the record that the API does when an operator accepts the store.
+func (c *cluster) acceptOverride() *cluster {
+	var incarnation uint32
+	c.look(func(state *catalog.Catalog) { incarnation = state.Incarnation() })
+	c.must(c.records().NoteAccepted(c.Context(), 0, incarnation))
+	return c
+}
+
+// moveStore changes the settings as a move does.
+func (c *cluster) moveStore() {
+	moved := &tampv1.Settings{StoreAccepted: 9, Store: &tampv1.Store{Endpoint: "http://moved.invalid"}}
+	c.apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: moved}}})
+}
+
+func TestAnOverrideOnACopyLeavesAStoppedOriginalWhole(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		files = append(files, c.ingest(1)...)
+		c.stop()
+		copied := c.overrideCopy(c.snapshot()).settled()
+		if refusal := copied.resumeDeleting(); refusal != nil {
+			t.Fatal(refusal)
+		}
+		copied.merge()
+		copied.beginBackup()
+		copied.wantAfterAWhile(kept, files...)
+		copied.wantTrouble("--accept-store")
+		// Another address may lead to the same store.
+		copied.moveStore()
+		copied.wantAfterAWhile(kept, files...)
+		c.wantBackup(id)
+		if infos, _ := c.vault().List(c.Context()); len(infos) != 1 {
+			t.Errorf("the backups are %+v", infos)
+		}
+
+		copied.stop()
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot()).settled()
+		c.wantTrouble("a copy of the cluster")
+		c.acceptStore()
+		c.settled().wantTrouble("")
+		c.wantAfterAWhile(kept, files...)
+	})
+}
+
+func TestMembersThatReturnAfterAnOverrideDeleteNoneOfItsFiles(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		c.stop()
+		overridden := c.overrideCopy(c.snapshot()).settled()
+		returned := start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		returned.merge()
+		returned.wantAfterAWhile(kept, files...)
+
+		overridden.acceptOverride().resumeDeleting()
+		returned.wantAfterAWhile(kept, files...)
+		overridden.wantTrouble("")
+		overridden.merge()
+		overridden.backUp()
+		overridden.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestEachOverrideIsAcceptedOnce(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c = c.override(c.snapshot()).settled()
+		c.store.mount(disk{})
+		c.moveStore()
+		time.Sleep(time.Minute)
+		c.wantTrouble("")
+		c.backUp()
+
+		c.stop()
+		c = c.overrideCopy(c.snapshot())
+		time.Sleep(time.Minute)
+		c.wantTrouble("--accept-store")
+	})
+}
+
+func TestAnOverrideThatWaitsStillKnowsItsStore(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.stop()
+		c = c.overrideCopy(c.snapshot()).settled()
+		c.setExported(true)
+		own := c.store.mount(disk{})
+		time.Sleep(time.Minute)
+		c.wantTrouble("empty")
+		c.stop()
+		c = c.overrideCopy(c.snapshot())
+		time.Sleep(time.Minute)
+		c.wantTrouble("empty")
+		if written := c.store.mount(own); len(written) > 0 {
+			t.Errorf("the wrong store was given %v", written)
+		}
+		time.Sleep(time.Minute)
+		c.wantTrouble("--accept-store")
+	})
+}

@@ -1,0 +1,75 @@
+package stamp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// The members that an override went on without may still be a cluster: stopped, cut off, or the original of which these
+// disks are copies. No silence proves that they are not. So the shard puts the first stamp of its new series in the store,
+// which stops their deleting, but does not log it as written, and so deletes nothing and makes no backup itself. It goes on
+// once an operator has accepted the store, which leaves a record for each incarnation that an override made:
+//
+//	ROOT/stamps/CLUSTER/SHARD/accepted-INCARNATION
+//
+// The settings would not do for that: a move changes them too, and so may a change from before the override that arrives late.
+
+// ErrOverridden means that a shard waits for that record. The store is the right one, and takes exports and revocations.
+var ErrOverridden = errors.New(`an override went on without members that may still need the files in the store: if they can never run as a cluster again, say so with "tamp config set --accept-store"`)
+
+// How often a shard looks for the record.
+const acceptanceRest = 2 * time.Second
+
+func (r Records) accepted(shard, incarnation uint32) string {
+	return fmt.Sprintf("%saccepted-%08x", r.stamps(shard), incarnation)
+}
+
+// NoteAccepted says that no other history of a shard than this incarnation's needs the store.
+func (r Records) NoteAccepted(ctx context.Context, shard, incarnation uint32) error {
+	return putEmpty(ctx, r.Store, r.accepted(shard, incarnation))
+}
+
+// everTied reports whether a stamp was logged as written in this incarnation's present series.
+func (v view) everTied() bool {
+	return v.stamps.GetIncarnation() == v.incarnation && v.stamps.GetWritten() != nil
+}
+
+// awaitAcceptance returns ErrOverridden if the shard must go on waiting.
+func (s *Stamper) awaitAcceptance(ctx context.Context, v view) error {
+	if !v.overridden || v.everTied() {
+		return nil
+	}
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	page, err := store.List(ctx, s.records(store, v).accepted(s.id, v.incarnation), "")
+	if err == nil && len(page) == 0 {
+		return ErrOverridden
+	}
+	return err
+}
+
+// keepAcceptance precedes a new series, which may be in a store that lacks the record.
+func (s *Stamper) keepAcceptance(ctx context.Context, v view) error {
+	if !v.overridden || !v.everTied() {
+		return nil
+	}
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	return s.records(store, v).NoteAccepted(ctx, s.id, v.incarnation)
+}
+
+// placed returns the last stamp that is known to have reached the store. A shard that waits says so only once its first one has.
+func (v view) placed() *wire.Stamp {
+	if v.overridden && v.stamps.GetWritten() == nil && v.stamps.GetTrouble() != "" {
+		return v.stamps.GetNamed()
+	}
+	return v.stamps.GetWritten()
+}
