@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 func TestATableWhoseOutputsCannotBeCheckedStopsNoOthersDeleting(t *testing.T) {
@@ -46,6 +49,53 @@ func TestFilesThatTheGuardNeedsStay(t *testing.T) {
 		w.with(func() { w.needed = nil })
 		time.Sleep(10 * time.Minute)
 		w.wantObjects(output)
+	})
+}
+
+func TestAnOrphanIsJudgedByAFreshLookAtTheStore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.ingest("t", 2)
+		output, lease := w.merge("t"), w.beginIngest("t")
+		time.Sleep(deleteDelay + 2*time.Second)
+		w.wantObjects(output)
+		orphan := w.put(lease.prefix + "orphan")
+		w.with(func() { w.needed = []string{orphan} })
+		w.release(lease)
+		time.Sleep(time.Minute)
+		w.wantObjects(output, orphan)
+	})
+}
+
+func TestNothingGoesFromAStoreThatTheGuardDisowns(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.with(func() { w.foreign = true })
+		inputs, lease := w.ingest("t", 2), w.beginIngest("t")
+		orphan := w.put(lease.prefix + "orphan")
+		w.with(func() { w.uploads = []s3store.Multipart{{Path: lease.prefix + "unfinished"}} })
+		w.release(lease)
+		output := w.merge("t")
+		time.Sleep(10 * time.Minute)
+		w.wantObjects(append(inputs, output, orphan)...)
+		w.with(func() {
+			if w.foreign = false; len(w.uploads) == 0 {
+				w.Error("the upload was aborted")
+			}
+		})
+		time.Sleep(10 * time.Minute)
+		w.wantObjects(output)
+	})
+}
+
+func TestInputsAreHeldBehindAnOutputThatNobodyHasAChecksumOf(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.with(func() { w.unsummed = true })
+		inputs, job := w.ingest("t", 2), w.grant("t")
+		output := w.put(job.prefix + "out")
+		commit := &tampv1.CommitRequest{Token: job.token, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: output, Bytes: 100, Rows: 2}}}}}
+		w.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(commit)}})
+		time.Sleep(time.Minute)
+		w.wantObjects(append(inputs, output)...)
+		w.wantGarbage("t", 2, 2)
 	})
 }
 

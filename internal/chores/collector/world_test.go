@@ -38,8 +38,15 @@ type bucket struct {
 	// Paths with this prefix cannot be asked for.
 	denied string
 	needed []string
+	// What the last look found to be needed, and when.
+	lookedUp []string
+	lookedAt time.Time
+	// The guard takes it for another cluster's, though it answers.
+	foreign bool
 	// This object has its size, and other bytes.
 	damaged string
+	// The store keeps no checksums.
+	unsummed bool
 	// Runs before each request of that kind, without the lock.
 	beforeDelete, afterList func()
 }
@@ -98,7 +105,13 @@ func (b *bucket) Verify(ctx context.Context, path string, size int64, checksum u
 }
 
 func (b *bucket) VerifyRecorded(ctx context.Context, path string, size int64) error {
-	return b.Verify(ctx, path, size, soundChecksum)
+	err := b.Verify(ctx, path, size, soundChecksum)
+	b.with(func() {
+		if b.unsummed && (err == nil || errors.Is(err, s3store.ErrDiffers)) {
+			err = s3store.ErrNoChecksum
+		}
+	})
+	return err
 }
 
 func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, err error) {
@@ -142,17 +155,34 @@ func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) err
 }
 
 // The bucket is its own Guard.
-func (b *bucket) Check(context.Context) error { return b.request(func() {}) }
+func (b *bucket) Check(context.Context) error {
+	var trouble error
+	err := b.request(func() {
+		if b.foreign {
+			trouble = errors.New("the store is another's")
+		}
+	})
+	return errors.Join(err, trouble)
+}
 
-func (b *bucket) Needed(ctx context.Context, _ bool) (func(string) error, error) {
+// Needed goes by a look of up to 30 s ago unless it must not, as the real one does.
+func (b *bucket) Needed(ctx context.Context, fresh bool) (func(string) error, error) {
+	if err := b.Check(ctx); err != nil {
+		return nil, err
+	}
 	var needed []string
-	b.with(func() { needed = b.needed })
+	b.with(func() {
+		if fresh || time.Since(b.lookedAt) >= 30*time.Second {
+			b.lookedUp, b.lookedAt = b.needed, time.Now()
+		}
+		needed = b.lookedUp
+	})
 	return func(path string) error {
 		if slices.Contains(needed, path) {
 			return errors.New("it is needed")
 		}
 		return nil
-	}, b.Check(ctx)
+	}, nil
 }
 
 // world is a real catalog, a bucket and the collectors of two replicas, on virtual time.
