@@ -14,8 +14,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// One size is read back, one is put whole, and one is put in parts.
-var verifiedSizes = []int{100, maxReadBackBytes + 1, partBytes + 1}
+// One size is small, one is put whole, and one is put in parts.
+var verifiedSizes = []int{100, maxSmallCheckBytes + 1, partBytes + 1}
 
 func testVerify(t *testing.T, config *tampv1.Store) {
 	var gets atomic.Int64
@@ -30,7 +30,7 @@ func testVerify(t *testing.T, config *tampv1.Store) {
 		sum := crc32.Checksum(data, castagnoli)
 		roundTrip(t, s, "verified/a", data)
 		gets.Store(0)
-		if err := s.Verify(t.Context(), "verified/a", int64(size), sum); err != nil || size > maxReadBackBytes && gets.Load() > 0 {
+		if err := s.Verify(t.Context(), "verified/a", int64(size), sum); err != nil || gets.Load() != 1 {
 			t.Errorf("a sound object of %d bytes took %d GETs: %v", size, gets.Load(), err)
 		}
 		if err := s.Verify(t.Context(), "verified/absent", int64(size), sum); !errors.Is(err, fs.ErrNotExist) {

@@ -21,7 +21,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -88,13 +87,9 @@ func TestALargeOutputThatRotsBehindTheStoresChecksumIsFound(t *testing.T) {
 		t.Fatal(err)
 	}
 	unsound, err := checkWith(t, store, &tampv1.File{Path: "damaged", Bytes: uint64(len(data)), Checksum: new(crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))})
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || !errors.Is(unsound["damaged"], s3store.ErrDiffers) {
+		t.Errorf("the output gave %v, %v", unsound, err)
 	}
-	if len(unsound) == 0 {
-		err = errors.New("the output passes for sound, so its inputs would go")
-	}
-	known.Bug(t, err)
 }
 
 func TestAnOutputWithoutAChecksumIsComparedWithTheStores(t *testing.T) {

@@ -18,8 +18,7 @@ import (
 
 // readBackHeader, on a HEAD, asks for the CRC32C of the file as it is now, in place of the one that was recorded.
 //
-// A production store repairs or reports damage to the bytes behind a checksum. This one has a single copy on a
-// plain disk, so the collector has it read an output before it deletes the inputs.
+// The second release's collector does not read a large output itself, and relies on this before it deletes the inputs.
 const readBackHeader = "Tamp-Read-Back"
 
 // noteReadBack passes the header on to HeadObject, which sees only the request's context.
