@@ -10,7 +10,7 @@ If most members are on copies at a cold start, each shard logs a trouble that on
 
 A copy could also stamp in the moment before its cold start was logged, and so stop its running original. The stamper now always logs a step, which follows that entry, and looks again before it writes.
 
-**What is left.** An image of a whole disk is the same in every way that a program can see, so one that runs while its original is stopped passes for a restart. So does a copy of an earlier release's folder that keeps no times.
+**What is left.** [Some images of whole disks](image-of-a-stopped-cluster.md).
 
 **Cost.** After moving all the folders by copying, an operator must accept the store. An override from a stale disk takes 9 s more.
 

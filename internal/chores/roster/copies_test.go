@@ -114,3 +114,18 @@ func TestAnOverrideThatWaitsStillKnowsItsStore(t *testing.T) {
 		c.wantTrouble("--accept-store")
 	})
 }
+
+func TestEveryRoundOfDeletingChecksTheStoreFirst(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		// These leave a look at the store that the next round could go by.
+		for range 2 {
+			c.ingest(2)
+			c.merge()
+			time.Sleep(5 * time.Second)
+		}
+		files := c.ingest(2)
+		c.merge()
+		c.putBack(disk{"tamp/stamps/0000000000000001/0/00000000000009000000-0000000000000001": nil})
+		c.wantAfterAWhile(kept, files...)
+	})
+}

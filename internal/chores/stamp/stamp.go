@@ -127,6 +127,11 @@ func CopiedStep(stamps *wire.Stamps) *wire.StampStep {
 	return &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: stamps.GetWritten(), Trouble: errCopied.Error()}
 }
 
+// FoundCopy reports whether a shard has found a copy's stamp, and no operator has accepted the store since.
+func FoundCopy(c *catalog.Catalog) bool {
+	return c.Stamps().GetTrouble() == errForeign.Error() && c.StampsAreCurrent()
+}
+
 // A stamp is wire.Stamp in a form that can be compared. The zero stamp is none.
 type stamp struct{ counter, random uint64 }
 

@@ -1,5 +1,6 @@
 // Package home tells a data folder from a copy of it. The folder has a file that describes itself: when the file system
-// made it, or else its inode. No tool that copies files keeps those.
+// made it, or else its inode, and which disk it is on. No tool that copies files keeps the first, and a volume that is
+// made from an image is another disk.
 package home
 
 import (
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,21 +21,44 @@ const fileName = "home"
 // IsCopy reports whether a folder has been copied since it was last settled. Call it before anything in the folder is written.
 func IsCopy(dir string) bool {
 	path := filepath.Join(dir, fileName)
-	if said, err := os.ReadFile(path); err == nil {
-		now, _ := describe(path)
-		return string(said) != now
+	said, err := os.ReadFile(path)
+	if err != nil {
+		return timesShowCopy(dir)
 	}
-	// An earlier release left no such file. But if a copy keeps the files' times, they were changed before they were made.
-	copied := false
+	birth, disk, _ := strings.Cut(string(said), "\n")
+	birthNow, _ := describe(path)
+	// A container may hide the disk's name in one start and show it in another.
+	diskNow := diskOf(path)
+	return birth != birthNow || disk != "" && diskNow != "" && disk != diskNow
+}
+
+// timesShowCopy judges a folder of an earlier release, which left no such file. If a copy keeps the files' times, they
+// were changed before they were made. If it does not, they were all written in one go, whereas a node writes its log
+// long after its first files.
+func timesShowCopy(dir string) (copied bool) {
+	var files []fs.FileInfo
 	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			info, err := entry.Info()
-			_, made := describe(path)
-			copied = copied || err == nil && made.Sub(info.ModTime()) > time.Second
+			if info, err := entry.Info(); err == nil {
+				_, made := describe(path)
+				files, copied = append(files, info), copied || made.Sub(info.ModTime()) > time.Second
+			}
 		}
 		return nil
 	})
-	return copied
+	return copied || writtenInOneGo(files)
+}
+
+// writtenInOneGo reports whether each file was finished as soon after the one before as a slow copy would finish it.
+func writtenInOneGo(files []fs.FileInfo) bool {
+	const perFile, perByte = time.Second, time.Microsecond
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	for i := 1; i < len(files); i++ {
+		if files[i].ModTime().Sub(files[i-1].ModTime()) > perFile+time.Duration(files[i].Size())*perByte {
+			return false
+		}
+	}
+	return len(files) > 1
 }
 
 // Remember makes a copy count as one in later starts too, until it is settled.
@@ -41,8 +67,8 @@ func Remember(dir string) error { return write(dir, func(string) string { return
 // Settle makes a folder count as an original.
 func Settle(dir string) error {
 	return write(dir, func(path string) string {
-		text, _ := describe(path)
-		return text
+		birth, _ := describe(path)
+		return birth + "\n" + diskOf(path)
 	})
 }
 

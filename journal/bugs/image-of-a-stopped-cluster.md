@@ -1,0 +1,24 @@
+# An image of a stopped cluster deleted its files
+
+**Found** by models, reading the [fix for copies](copy-of-a-cluster-deletes-its-files.md), and shown in a test of the chores. Part of it is still open.
+
+**How it showed.** An image of whole disks, or a `cp -r` of an earlier release's folders, ran while the original was stopped. It merged, and deleted the inputs. The original came back and listed files that were gone.
+
+**Cause.** An image keeps the time at which a file was made. An earlier release's folder has no record of that time, and `cp -r` leaves no file older than its own birth.
+
+**Fix.**
+
+- A folder also records its disk's serial number, where Linux shows one. A volume that is made from a snapshot is expected to have another; a disk that moves to another machine keeps its own. This was tested against a made-up `/sys`, and on no cloud.
+- A folder without that record counts as a copy if its files were written in one go: each within 1 s, plus 1 s a megabyte, of the one before. A node that has run wrote its log long after its first files.
+- A shard that has found a copy's stamp looks for a table's files before it lists them. If some are gone it refuses, and says that the copy has their rows. `tamp verify` still works, and accepting the store ends the refusal.
+
+**Why the rest has no fix.** Take two histories. In one, a cluster is stopped and started again. In the other it is stopped, and a perfect image of it is started. Every byte of the disks, the store and the network is the same in both, so any program acts the same in both.
+In the first, promise 11 says that the inputs of its merges go in bounded time, with no operator. In the second it says that they stay, since the original lists them. No program does both.
+The choice is between this loss and asking an operator after every power cut and every reboot of a lone node, with no purge of deleted rows until one answers. An override has an operator at hand, so [it does ask](override-on-a-copy.md).
+A copy of an earlier release's folder that pauses between files is, likewise, a folder that could have been written in place.
+
+**Cost.** A cold start asks for `--accept-store` if most disks have new serial numbers, or if most folders are an earlier release's and were in use for under a second. While a copy's stamp is in the store, each whole listing asks the store for its files, for up to 2 s.
+
+**Tests.** `TestAnImageOnAnotherDiskIsACopy`, `TestACopyThatKeepsNoTimesIsKnownByThat` and `TestAnOriginalRefusesToListFilesThatItsCopyHasDeleted`. `TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles` shows what is left.
+
+**Rejected.** The file system's id: XFS derives it from the device's number, which may change at a reboot. Refusing every listing beside a copy's stamp: a rehearsal would then stop the original's readers.
