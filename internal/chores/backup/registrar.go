@@ -221,7 +221,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 		_, found := byID[in.ID]
 		return !found || !r.ended(v, in.ID)
 	})
-	err = errors.Join(err, r.clear(ctx, vault, unregistered))
+	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}
@@ -244,7 +244,7 @@ func (r *registrar) noteMissing(ctx context.Context, vault *Vault, in Info) {
 }
 
 // clear takes this cluster's ended backups that the register lacks. It removes what a deposed leader uploaded late, and the oldest
-// records of deletions. A complete backup is from lost history, or was put back by an operator. It stays, and Claims keeps its files.
+// records of deletions. A complete backup is from lost history, or was put back by an operator. It stays here, and Claims keeps its files.
 func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info) (err error) {
 	var deletions []string
 	for _, in := range unregistered {

@@ -1,6 +1,8 @@
 package roster_test
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,5 +129,28 @@ func TestEveryRoundOfDeletingChecksTheStoreFirst(t *testing.T) {
 		c.merge()
 		c.putBack(disk{"tamp/stamps/0000000000000001/0/00000000000009000000-0000000000000001": nil})
 		c.wantAfterAWhile(kept, files...)
+	})
+}
+
+func TestABackupThatAnOverrideForgotExpires(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		old := c.snapshot()
+		exported, forgotten := c.backUp(), c.backUp()
+		c.must(c.vault().ClaimForExport(c.Context(), exported))
+		folder, saved := "tamp/backups/"+forgotten.String()+"/", c.store.copyOfDisk()
+		maps.DeleteFunc(saved, func(path string, _ []byte) bool { return !strings.HasPrefix(path, folder) })
+		c = c.override(old).settled()
+		c.backUp()
+		c.wantAfterAWhile(kept, folder+"complete")
+		c.backUp()
+		c.wantAfterAWhile(deleted, folder+"complete")
+		c.wantBackup(exported)
+
+		// Once it is put back, it is the operator's.
+		c.store.with(func() { delete(c.store.disk, folder+"deleted") })
+		c.putBack(saved)
+		c.backUp()
+		c.wantAfterAWhile(kept, folder+"complete")
 	})
 }

@@ -35,16 +35,6 @@ func TestAnUploadFromBeforeAnOverrideIsDeleted(t *testing.T) {
 	})
 }
 
-func TestABackupThatAnOverrideForgotExpires(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		old, forgotten := c.snapshot(), c.backUp()
-		c = c.override(old).settled()
-		c.backUp()
-		c.backUp()
-		known.Bug(c.T, c.unlessAfterAWhile(deleted, "tamp/backups/"+forgotten.String()+"/complete"))
-	})
-}
-
 func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		files := c.ingest(2)

@@ -44,6 +44,7 @@ func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard S
 	}{stamper, backup.NewClaims(env, genesis, id, shard, stamper, openVault)}
 	if id == catalog.BackupShard {
 		stamper.Accepting = backup.GiveUpMissing(shard, openVault)
+		stamper.Overridden = backup.NoteForgotten(genesis, shard, openVault)
 	}
 
 	all := []chores.Chore{stamper.Chore()}

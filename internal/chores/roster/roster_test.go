@@ -126,6 +126,8 @@ func TestACopyOfARunningShardDeletesNothing(t *testing.T) {
 
 func TestABackupThatAnOverrideForgotHoldsItsFiles(t *testing.T) {
 	inCluster(t, func(c *cluster) {
+		// The one later backup that the schedule makes does not expire it.
+		c.keepBackups(2)
 		files, old := c.ingest(2), c.snapshot()
 		id := c.backUp()
 		c = c.override(old)

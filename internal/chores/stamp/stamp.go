@@ -68,6 +68,8 @@ type Stamper struct {
 	log     *slog.Logger
 	// Accepting, if set, runs once an operator has accepted a store, before its first stamp is named.
 	Accepting func(context.Context) error
+	// Overridden, if set, runs after an override, before its first stamp is named.
+	Overridden func(context.Context) error
 	// Family must be set. It tells the shard of its descent, which only backups show.
 	Family func(settings *tampv1.Settings, lineage uint32) Family
 	// hurried asks for a stamp before its time.
@@ -393,6 +395,11 @@ func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
 	}
 	if err := s.reconcile(ctx, v, step); err != nil {
 		return err
+	}
+	if s.Overridden != nil && v.overridden && v.lostHistory {
+		if err := s.Overridden(ctx); err != nil {
+			return err
+		}
 	}
 	// A restored cluster has its backup's settings, in which a store may have been accepted long ago.
 	if s.Accepting != nil && v.everStamped && v.stamps.GetStoreAccepted() != step.StoreAccepted {
