@@ -7,3 +7,5 @@
 **Fix.** A wait that seems to have ended before the last change is lengthened by the outages and failovers within it, and by no more. With only the checker changed, the same six runs pass.
 
 **Test.** `TestAnExcuseCoversOnlyWhatItExplains`, "the quiet time stands still for an outage, and no longer".
+
+**It then hung.** `--safety-only` records an outage that never ends, and the checker put the wait off by one step after another. A model found it when a run of chaos never got its verdict. Such a wait now ends at no time; the same test has the case.

@@ -35,6 +35,17 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(pick(excused, 4500*time.Millisecond, 5500*time.Millisecond))
 			s.merge(a, b)
 		}},
+		{"an outage that never ends puts the quiet time off for good", "late job start", func(s *script, excused bool) {
+			s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 1, 10
+			if excused {
+				s.record(false, &Event_Fault{&Fault{Effect: Effect_EFFECT_OUTAGE}})
+			}
+			a, b := s.ingest(), s.ingest()
+			s.now += time.Second
+			s.alter(&tampv1.AlterTableRequest{MergingPaused: new(false)})
+			s.idleBeside(5 * time.Second)
+			s.merge(a, b)
+		}},
 		{"a removal ends no lease that outlived it", "lease ended early", func(s *script, excused bool) {
 			a, b := s.ingest(), s.ingest()
 			l := s.poll(b)

@@ -108,6 +108,12 @@ func (c *Checker) putOff(l *lease, from, end time.Duration, effects ...Effect) t
 		if longer <= until {
 			return until
 		}
+		endless := func(f fault) bool {
+			return f.received == never && f.effect == Effect_EFFECT_OUTAGE && f.touches(l, from, until, effects...)
+		}
+		if slices.ContainsFunc(c.faults, endless) {
+			return never
+		}
 		until = longer
 	}
 }
