@@ -98,6 +98,50 @@ func TestAnOldFolderIsStillKnownAfterAStartThatWasCutShort(t *testing.T) {
 	}
 }
 
+func TestTheRightDiskServesAfterAStartOnAWrongOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicas        uint32
+		empty, rebooted bool
+	}{
+		"an old copy of one": {replicas: 1}, "old copies": {replicas: 3},
+		"empty folders": {replicas: 3, empty: true}, "empty folders after a reboot": {replicas: 3, empty: true, rebooted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyCluster(t, test.replicas, 1, test.replicas).found()
+			c.needMarkers()
+			majority := c.nodes[:test.replicas/2+1]
+			c.write(c.nodes[0], 5)
+			c.crash(c.nodes...)
+			var wrong, right []func()
+			for _, n := range majority {
+				if wrong = append(wrong, c.copyFolder(n)); test.empty {
+					wrong[len(wrong)-1] = func() { c.wipe(n) }
+				}
+			}
+			c.start(c.nodes...)
+			c.write(c.nodes[0], 5)
+			c.check(c.nodes...)
+			c.crash(c.nodes...)
+			for i, n := range majority {
+				right = append(right, c.copyFolder(n))
+				if wrong[i](); test.rebooted {
+					c.reboot(n)
+				}
+			}
+			c.start(c.nodes...)
+			for _, n := range majority {
+				c.checkNeedsOverride(n, 0)
+			}
+			c.crash(c.nodes...)
+			for _, putBack := range right {
+				putBack()
+			}
+			c.start(c.nodes...)
+			c.check(c.nodes...)
+		})
+	}
+}
+
 // addMember adds a second member to a cluster of one. No mover runs in these tests.
 func (c *testCluster) addMember(move func(*tampv1.Placement)) *testNode {
 	first := c.nodes[0]

@@ -74,6 +74,7 @@ type Log struct {
 	// headIsNew says that the head is a file that grows. It is left as soon as there is a spare.
 	headIsNew bool
 	writer    *wire.LogWriter // This process, and the last record so far.
+	marked    *wire.LogWriter // The one that the marker is to name.
 	syncs     []*wire.SyncMarker
 	buffer    []byte
 	// distrusted holds the states that the boot found to be out of date, until the first record has them.
@@ -230,10 +231,7 @@ func (l *Log) Write(writes ...Write) error {
 		for _, w := range writes {
 			l.syncs[w.Shard] = w.State.GetMarker()
 		}
-		if l.cfg.Marker == nil {
-			return nil
-		}
-		return l.cfg.Marker.set(l.writer, l.syncs)
+		return l.setMarker()
 	})
 }
 

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -53,6 +54,9 @@ func (l *Log) findLoss() error {
 	})
 	// A marker that a migration has carried over names no writer, and speaks only for single shards.
 	lacksRecords := writer.GetId() != 0 && !includesMarked
+	if l.marked = l.writer; !includesMarked {
+		l.marked = cmp.Or(writer, &wire.LogWriter{})
+	}
 	l.evidence = "its sync marker names a later write"
 	if synced > l.writer.LastRecord {
 		lacksRecords, l.evidence = true, fmt.Sprintf("its log ends at record %d, but record %d was synced", l.writer.LastRecord, synced)
@@ -74,6 +78,18 @@ func (l *Log) findLoss() error {
 		}
 	}
 	return nil
+}
+
+// setMarker follows the sync of a record. A log that may be the wrong one takes the marker's name of a writer only once
+// a replica has started from it. Until then it has promised nothing, and the right log may still be put back.
+func (l *Log) setMarker() error {
+	if l.cfg.Marker == nil {
+		return nil
+	}
+	if l.marked != l.writer && slices.ContainsFunc(l.syncs, func(m *wire.SyncMarker) bool { return m != nil }) {
+		l.marked = l.writer
+	}
+	return l.cfg.Marker.set(l.marked, l.syncs)
 }
 
 // readSynced returns 0 unless the file is there and whole.

@@ -1,0 +1,11 @@
+# After one start on a wrong folder, the right disk was refused for good
+
+**Found** by a model, in a test of real processes. Two of three members started before their disks were mounted. With the right disks back, the shard still waited for an override. The last release served again.
+
+**Cause.** [An earlier fix](old-folder-forgotten.md) made a log that lacks the marker's last record call itself old. The process on the wrong folder had written its census, and so had put its own record in the marker.
+
+**Fix.** The marker keeps the record that it named, or none, until a replica has started from the doubtful log. Before that the member has neither voted nor acknowledged.
+
+**Test.** `TestTheRightDiskServesAfterAStartOnAWrongOne`, with old copies, empty folders and a reboot.
+
+**What is left.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard.
