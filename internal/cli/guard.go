@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +32,50 @@ type keySum struct{ rows, hashes uint64 }
 func (s *keySum) add(key []byte) { s.rows, s.hashes = s.rows+1, s.hashes+xxhash.Sum64(key) }
 
 func (s *keySum) String() string { return fmt.Sprintf(`{"rows":%d,"keys":"%016x"}`, s.rows, s.hashes) }
+
+// inputFacts is what a guard needs to know of the rows that are to replace its cells.
+type inputFacts struct {
+	// piped is set if any input was no file. keys sums all the rows.
+	piped               bool
+	keys                keySum
+	partitions, windows naming
+}
+
+// A naming says whether any row names a part of its cell, by itself or by a flag, and whether any does not.
+type naming struct{ given, missing bool }
+
+func (n *naming) add(given bool) { n.given, n.missing = n.given || given, n.missing || !given }
+
+func (g guard) check(input inputFacts) error {
+	var partitions []string
+	var windows []int64
+	for _, cell := range g.read.GetRead() {
+		partitions, windows = append(partitions, cell.Partition), append(windows, cell.Window)
+	}
+	// With no cell to go by, there is what the scan asked for.
+	if asked := g.read.GetCells(); len(windows) == 0 {
+		partitions, windows = []string{asked.GetPartition()}, []int64{cmp.Or(asked.GetMinWindow(), asked.GetMaxWindow())}
+	}
+	if other := strayFrom(input.partitions, partitions); other != "" {
+		return fmt.Errorf("a row names no partition, but the scan read %q; give --partition, or --no-partition for rows that have none", other)
+	}
+	if other := strayFrom(input.windows, windows); other != 0 {
+		return fmt.Errorf("a row names no window, but the scan read %d; give --window, or --window 0 for rows that have none", other)
+	}
+	if input.piped {
+		return g.checkPiped(&input.keys)
+	}
+	return nil
+}
+
+// strayFrom returns a partition or window that was read, if rows that name none may be meant for it, and otherwise zero.
+// A scan prints no zero, so among rows that name others, those that name none are from a cell that has it.
+func strayFrom[T comparable](rows naming, read []T) (other T) {
+	if !rows.missing || rows.given && slices.Contains(read, other) {
+		return other
+	}
+	return cmp.Or(read...)
+}
 
 // checkPiped refuses rows from a pipe unless they prove to be complete. A program that fails ends its output as one that succeeds does.
 func (g guard) checkPiped(piped *keySum) error {

@@ -100,7 +100,10 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	if table.Spec.Format == parquet.Name {
-		return c.ingest(ctx, conn, table.Id, nil, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+		var input inputFacts
+		input.partitions.add(c.partition() != nil)
+		input.windows.add(c.Window != nil)
+		return c.ingest(ctx, conn, table.Id, input, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			runs, err := c.uploadParquet(ctx, conn, store, ingest)
 			result.Rows = 0
 			for _, run := range runs {
@@ -119,11 +122,7 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 		return fmt.Errorf("nothing was added: %w", err)
 	}
 	result.Rows, result.Deletes = batch.rows, batch.deletes
-	var piped *keySum
-	if batch.piped {
-		piped = &batch.keys
-	}
-	return c.ingest(ctx, conn, table.Id, piped, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
+	return c.ingest(ctx, conn, table.Id, batch.input, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 		return batch.upload(ctx, store, ingest)
 	}, result)
 }
@@ -144,13 +143,12 @@ func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.St
 	return store, ingest, nil
 }
 
-// ingest takes the sum of the rows' keys if they came through a pipe.
-func (c *putCmd) ingest(ctx context.Context, conn *connection, table uint64, piped *keySum, upload uploader, result *putResult) error {
+func (c *putCmd) ingest(ctx context.Context, conn *connection, table uint64, input inputFacts, upload uploader, result *putResult) error {
 	var read *tampv1.Replacement
 	if c.Replace != "" {
 		guard, err := readGuard(c.Replace)
-		if err == nil && piped != nil {
-			err = guard.checkPiped(piped)
+		if err == nil {
+			err = guard.check(input)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was added: %w", err)

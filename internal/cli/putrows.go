@@ -31,9 +31,7 @@ type rowBatch struct {
 	cells         []cellName
 	cellIndex     map[cellName]uint32
 	rows, deletes int
-	// piped is set if any input was no file. keys sums all the rows.
-	piped bool
-	keys  keySum
+	input         inputFacts
 	// Each is the key of the first delete that names no partition, or no window.
 	withoutPartition, withoutWindow []byte
 }
@@ -51,7 +49,9 @@ func (b *rowBatch) add(row *rowfile.Row) error {
 		return fmt.Errorf("the key has %d bytes, and the limit is %d", len(row.Key), format.MaxKeyBytes)
 	}
 	b.rows++
-	b.keys.add(row.Key)
+	b.input.keys.add(row.Key)
+	b.input.partitions.add(row.HasPartition)
+	b.input.windows.add(row.HasWindow)
 	if row.Delete {
 		if b.appendOnly() {
 			return fmt.Errorf("table %q is append only, and the input deletes the key %q", b.spec.Name, row.Key)
@@ -111,7 +111,7 @@ func (c *putCmd) readRowFile(ctx context.Context, name string, input io.Reader, 
 		input = file
 	}
 	if !isRegularFile(input) {
-		batch.piped, options.WholeLines = true, c.Replace != ""
+		batch.input.piped, options.WholeLines = true, c.Replace != ""
 	}
 	// A read from a terminal or a pipe cannot be cancelled, so Ctrl-C leaves it behind in this goroutine.
 	from, to := io.Pipe()
