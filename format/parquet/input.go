@@ -49,6 +49,8 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 			return nil, err
 		}
 		in.schema.rows = metadata.NumRows
+	} else if like.rows != metadata.NumRows {
+		like.rows = -1
 	}
 	for _, group := range metadata.RowGroups {
 		if group.NumRows == 0 {

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -136,7 +137,7 @@ func (j *job) outputSchema() (*schema, error) {
 	}
 	s, err := union(schemas)
 	for i := 0; i < len(distinct) && err == nil; i++ {
-		err = distinct[i].blame(checkKept(schemas[i], s))
+		err = distinct[i].blame(cmp.Or(checkKept(schemas[i], s), schemas[i].checkIntervals(schemas)))
 	}
 	return s, err
 }

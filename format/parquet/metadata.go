@@ -89,7 +89,8 @@ func unionMetadata(inputs []*schema) keyValues {
 	}
 	var out keyValues
 	for _, kv := range agreed(lists) {
-		if _, repeated := out.get(kv.Key); !repeated && kv.Key != arrowKey && !inputs[0].countsRows(kv) {
+		otherwise := func(input *schema) bool { return !input.countsRows(kv) }
+		if _, repeated := out.get(kv.Key); !repeated && kv.Key != arrowKey && slices.ContainsFunc(inputs, otherwise) {
 			out = append(out, kv)
 		}
 	}
@@ -99,11 +100,11 @@ func unionMetadata(inputs []*schema) keyValues {
 	return out
 }
 
-var countName = regexp.MustCompile(`(?i)rows|records|count|length`)
+var countName = regexp.MustCompile(`(?i)(^|[.:/])((n|num|number.?of|total).?)?((row|record)s|(row|record)s?.?count|count|length)$`)
 
 // countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
 func (s *schema) countsRows(kv footer.KeyValue) bool {
-	return kv.Value == strconv.FormatInt(s.rows, 10) && countName.MatchString(kv.Key)
+	return s.rows >= 0 && kv.Value == strconv.FormatInt(s.rows, 10) && countName.MatchString(kv.Key)
 }
 
 // object is decoded JSON. The functions that look into one return nil for a member that is missing or of another type.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow"
 
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
@@ -137,6 +138,22 @@ func (p *pass) checkPandasTypes(in *input) error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+var integerIntervals = regexp.MustCompile(`^pandas\.interval .*"subtype": *"u?int`)
+
+// checkIntervals fails if a merge would put nulls among intervals of integers, for which pandas makes values up.
+func (s *schema) checkIntervals(inputs []*schema) error {
+	for _, n := range s.root.children {
+		if !integerIntervals.MatchString(n.extensionMark()) {
+			continue
+		}
+		if slices.ContainsFunc(inputs, func(other *schema) bool { c := other.column(n.Name); return c == nil || c.untyped() }) {
+			return fmt.Errorf("%w: its column %q has intervals of integers, which pandas cannot read as null in the rows of a file without it; use intervals of floats",
+				format.ErrUnsupported, n.Name)
 		}
 	}
 	return nil

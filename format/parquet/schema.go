@@ -27,7 +27,7 @@ type schema struct {
 	metadata keyValues
 	// arrow is nil if the file has no Arrow schema.
 	arrow *arrow.Schema
-	// rows is the count of the first file that has the schema.
+	// rows is the count of each file that has the schema, or -1 if they differ.
 	rows int64
 }
 

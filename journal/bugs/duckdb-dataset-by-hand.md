@@ -11,3 +11,6 @@
 **Cost.** Such queries fail where some were right.
 
 **Test.** `test_a_dataset_refuses_the_filters_that_duckdb_means_otherwise`.
+
+**A second try.** A model then lost rows with `NULLS FIRST` and a limit, for which DuckDB hands over only the test for nulls. That cannot be told from a written `IS NULL`, so both are refused,
+as is a filter on a column with infinite dates (`test_a_dataset_refuses_the_filters_that_duckdb_hands_on_in_part`).

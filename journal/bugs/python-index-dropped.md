@@ -11,3 +11,5 @@
 **Cost.** One comparison.
 
 **Test.** `test_an_index_is_never_dropped`.
+
+**A second try.** A model then had an equal index refused, since pandas had widened its type. Values are now compared exactly, whatever their types (`test_an_index_that_equals_its_column_is_taken_whatever_its_type`).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_read_by_key_is_a_filter_of_the_table`, `test_a_key_is_never_cut`.
+
+**A second try.** A model then found that `min_key=0.7` was rounded to a float32, and gave a row below it. That is refused too (`test_a_key_is_not_rounded_to_a_narrower_float`).

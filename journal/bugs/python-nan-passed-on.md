@@ -11,3 +11,5 @@
 **Cost.** The floats of a file from another writer are read once more.
 
 **Test.** `test_a_dataset_finds_nan_however_it_is_passed_on`.
+
+**A second try.** A model then hid NaN in a dictionary of floats, into which the append's check did not look, nor into extensions (`test_nan_is_found_in_a_dictionary_or_an_extension`).

@@ -160,6 +160,12 @@ def holds(kind: pa.DataType, test: Callable[[pa.DataType], bool]) -> bool:
     return bool(test(kind)) or any(holds(kind.field(i).type, test) for i in range(kind.num_fields))
 
 
+def stores(kind: pa.DataType, test: Callable[[pa.DataType], bool]) -> bool:
+    """Is holds, but for what dictionaries and extensions store."""
+    kind = plain(kind)
+    return bool(test(kind)) or any(stores(kind.field(i).type, test) for i in range(kind.num_fields))
+
+
 def is_view(kind: pa.DataType) -> bool:
     return bool(pa.types.is_string_view(kind) or pa.types.is_binary_view(kind))
 
@@ -176,6 +182,8 @@ def retyped(field: pa.Field, change: Callable[[pa.DataType], pa.DataType]) -> pa
         kind = pa.map_(retyped(kind.key_field, change), retyped(kind.item_field, change), kind.keys_sorted)
     elif pa.types.is_struct(kind):
         kind = pa.struct(retyped(member, change) for member in kind)
+    elif pa.types.is_dictionary(kind):
+        kind = pa.dictionary(kind.index_type, change(kind.value_type), kind.ordered)
     elif pa.types.is_large_list(kind):
         kind = pa.large_list(retyped(kind.value_field, change))
     elif pa.types.is_list(kind) or pa.types.is_fixed_size_list(kind):

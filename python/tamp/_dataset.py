@@ -6,19 +6,25 @@ import os
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Self
 
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.fs
+import pyarrow.parquet as pq
 
 from ._columns import RESERVED_NAMES, holds, plain
+from ._duckdb import has_far_times
 from ._errors import Error
 from ._mending import mended_footer
 from ._newest import without_overwritten
-from ._opening import File, Opener
+from ._opening import File, Opener, with_footer
 from ._options import Options
+from ._ranges import for_pyarrow
 from ._run import sort_types
 from ._seek import LEAST_BYTES, narrowed
+from ._store import checksum
 
 _FILES_AT_ONCE = 16
 
@@ -119,16 +125,52 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         return filtered
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """pyarrow's own would leave out this class."""
-        return _unpickled, (type(self), super().__reduce__()[1])
+        """pyarrow's own would leave out this class, and take any footer."""
+        fragments, *others = super().__reduce__()[1]
+        return _unpickled, (type(self), [f if f.buffer is not None else _Sent.of(f) for f in fragments], *others)
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
         fields = [] if expression is None else _fields_in(self.schema, expression)
         return any(holds(field.type, pa.types.is_floating) for field in fields)
 
 
-def _unpickled(kind: type[_Files], arguments: tuple[Any, ...]) -> ds.Dataset:
-    dataset = kind(*arguments)
+@dataclass(frozen=True)
+class _Sent:
+    """Some row groups of a stored file, with the checksum of its footer."""
+
+    path: str
+    groups: list[int]
+    footer: int
+
+    @classmethod
+    def of(cls, fragment: ds.ParquetFileFragment) -> Self:
+        return cls(fragment.path, [group.id for group in fragment.row_groups], _checksum_of(fragment.metadata))
+
+    def fetch(self, parquet: ds.ParquetFileFormat, filesystem: pa.fs.FileSystem) -> ds.ParquetFileFragment:
+        whole = with_footer(parquet, self.path, filesystem, None, lambda found: _checksum_of(found) == self.footer)
+        return whole.subset(row_group_ids=self.groups)
+
+
+def _checksum_of(footer: pq.FileMetaData) -> int:
+    sink = pa.BufferOutputStream()
+    footer.write_metadata_file(sink)
+    return checksum(sink.getvalue())
+
+
+def _unpickled(
+    kind: type[_Files],
+    parts: Sequence[ds.ParquetFileFragment | _Sent],
+    schema: pa.Schema,
+    parquet: ds.ParquetFileFormat,
+    filesystem: pa.fs.FileSystem,
+    *others: Any,
+) -> ds.Dataset:
+    checked = for_pyarrow(filesystem)
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+        fragments = list(
+            pool.map(lambda part: part.fetch(parquet, checked) if isinstance(part, _Sent) else part, parts)
+        )
+    dataset = kind(fragments, schema, parquet, filesystem, *others)
     dataset.process = os.getpid()
     return dataset
 
@@ -154,7 +196,10 @@ class _RefusingDuckDB:
 
     def _for_duckdb(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
         for field in () if options.get("filter") is None else _fields_in(dataset.schema, options["filter"]):
-            if holds(field.type, _compares_otherwise):
+            # Of the filter that it makes for NULLS FIRST and a limit, it hands over only the test for nulls.
+            is_partial = "is_null(" in str(options["filter"])
+            is_time = pa.types.is_date(field.type) or pa.types.is_timestamp(field.type)
+            if is_partial or holds(field.type, _compares_otherwise) or (is_time and has_far_times(dataset, field)):
                 raise Error(
                     f"DuckDB would lose rows by having pyarrow filter column {field.name!r}. "
                     "Query the snapshot's duckdb() in place of its dataset()"

@@ -42,7 +42,7 @@ def add_view(connection: "duckdb.DuckDBPyConnection", table: str, stored: pa.Sch
             shown += "_"
         taken.add(shown.encode().lower())
         name = _quoted(known_as)
-        bare = known_as == field.name and _filters_alike(field.type) and not _has_far_times(dataset, field)
+        bare = known_as == field.name and _filters_alike(field.type) and not has_far_times(dataset, field)
         columns.append(f"{name if bare else f'struct_pack(v := {name}).v'} AS {_quoted(shown)}")
     files = f"files of {table}"
     connection.register(files, dataset)
@@ -51,7 +51,7 @@ def add_view(connection: "duckdb.DuckDBPyConnection", table: str, stored: pa.Sch
     connection.execute(f"CREATE OR REPLACE TEMP VIEW {_quoted(table)} AS SELECT {', '.join(columns)} FROM {source}")
 
 
-def _has_far_times(dataset: ds.Dataset, field: pa.Field) -> bool:
+def has_far_times(dataset: ds.Dataset, field: pa.Field) -> bool:
     """DuckDB hands on a list of times as Python's, which cannot be infinite. The files' bounds usually settle this."""
     if not pa.types.is_temporal(field.type):
         return False

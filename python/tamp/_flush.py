@@ -173,6 +173,9 @@ def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[
                 part.outcome = BadDataError("there are no rows to append")
         except Error as error:
             part.outcome = error
+        except Exception as error:  # noqa: BLE001
+            part.outcome = Error(f"nothing was added: {error!r}")
+            part.outcome.__cause__ = error
         return part, lease, runs
 
     return [(part, lease, runs) for part, lease, runs in in_parallel(upload, leased) if part.outcome is None]

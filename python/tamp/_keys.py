@@ -64,6 +64,8 @@ def _exactly(value: Any, kind: pa.DataType) -> pa.Scalar:
         given = value if isinstance(value, pa.Scalar) else _in_its_own_unit(value)
         scalar = given.cast(kind)
         exact = scalar.cast(given.type) == given
+    elif kind == pa.float32() and scalar.as_py() != float(value) and not math.isnan(value):
+        raise ValueError("it would be rounded; give it as a float32, such as pyarrow.scalar(value, pyarrow.float32())")
     else:
         exact = scalar.type == kind and (not pa.types.is_integer(kind) or scalar.as_py() == value)
     if not exact:

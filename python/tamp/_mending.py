@@ -9,11 +9,12 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from . import _thrift
-from ._columns import holds, is_unusual_json, is_view, plain
+from ._columns import holds, is_unusual_json, is_view, plain, stores
 from ._marks import parts_of
 
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
+_FILE_ROWS = 3
 
 
 def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
@@ -21,7 +22,7 @@ def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
     if b"ARROW:schema" not in (footer.metadata or {}):
         return False
     for field, chunks in _columns(footer):
-        if holds(field.type, is_view) or holds(field.type, is_unusual_json):
+        if stores(field.type, is_view) or holds(field.type, is_unusual_json):
             return True
         # The writers that seal their files do neither of these.
         categories = not is_sealed and holds(field.type, pa.types.is_dictionary)
@@ -55,7 +56,7 @@ def may_hide_nan(footer: pq.FileMetaData) -> list[str]:
     return [
         field.name
         for field, chunks in _columns(footer)
-        if holds(field.type, pa.types.is_floating) and any(c.statistics and c.statistics.has_min_max for c in chunks)
+        if stores(field.type, pa.types.is_floating) and any(c.statistics and c.statistics.has_min_max for c in chunks)
     ]
 
 
@@ -63,14 +64,20 @@ def has_nan(file: ds.ParquetFileFragment, columns: Sequence[str]) -> bool:
     for batch in file.to_batches(columns={name: ds.field(name) for name in columns}):
         for column, values in zip(batch.schema, batch.columns, strict=True):
             for _, field, (part,) in parts_of(column, [values], ""):
-                if pa.types.is_floating(field.type) and pc.any(part.cast(pa.float64()).is_nan()).as_py():
+                if pa.types.is_floating(plain(field.type)) and pc.any(part.cast(pa.float64()).is_nan()).as_py():
                     return True
     return False
+
+
+def rows_in(footer: pq.FileMetaData) -> int:
+    """Some writers give a wrong total, which pyarrow would take for a count."""
+    return sum(footer.row_group(group).num_rows for group in range(footer.num_row_groups))
 
 
 def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool) -> bytes:
     """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats."""
     metadata = _thrift.of_footer(footer)
+    metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer)
     if types and _FILE_ENTRIES in metadata:
         entries = metadata[_FILE_ENTRIES][1][1]
         entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]

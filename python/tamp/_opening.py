@@ -4,16 +4,18 @@ import contextlib
 import itertools
 import threading
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import google_crc32c
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.fs
 import pyarrow.parquet as pq
 
 from . import _deltas, _mending, _seal, _thrift
 from ._errors import Error
+from ._ranges import for_pyarrow, read_range
 
 # A file of up to this size takes one request, and is checked whole.
 WHOLE_BYTES = 1 << 20
@@ -21,8 +23,6 @@ _END_BYTES = 64 << 10
 _PIECE_BYTES = 8 << 20
 _REMEMBERED_FILES = 100_000
 _READS = 3
-# Each try of a read ends its buffer with another of these. One may be the true last byte.
-_MARKS = b"\xa7\xd3\x9b\xe5"
 _PAGE_CHECKSUM = 4  # Its field in a page's header.
 
 
@@ -45,7 +45,7 @@ class Opener:
     """Opens the files of one store. Threads may share it."""
 
     def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
-        self.filesystem = filesystem
+        self.filesystem, self._for_pyarrow = filesystem, for_pyarrow(filesystem)
         self._lock, self._trying = threading.Lock(), threading.Lock()
         # The store has given a range of this many bytes whole.
         self._longest_read = 0
@@ -57,8 +57,8 @@ class Opener:
         with fragment.open() as source:
             tail, is_sealed = self._checked_tail(file, source)
             footer = _footer_of(file, tail)
-            if footer.num_rows != file.rows:
-                raise _damaged(file, f"it has {footer.num_rows} rows, not {file.rows}")
+            if (rows := _mending.rows_in(footer)) != file.rows:
+                raise _damaged(file, f"it has {rows} rows, not {file.rows}")
 
             def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
                 pages = _pieces(file, source, file.bytes - _seal.footer_bytes(tail))
@@ -72,7 +72,9 @@ class Opener:
             floats = [] if is_sealed else _mending.may_hide_nan(footer)
             if _mending.has_unreadable_types(footer, is_sealed):
                 return copy(types=True, bounds=bool(floats))
-            fragment = self._with_footer(file, parquet, footer)
+            if footer.num_rows != rows:
+                return copy(types=False, bounds=bool(floats))
+            fragment = with_footer(parquet, file.path, self._for_pyarrow, file.bytes, footer.equals)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 
     def _try_longest_read(
@@ -89,17 +91,6 @@ class Opener:
             if longest > self._longest_read:
                 _read(file, source, 0, longest)
                 self._longest_read = longest
-
-    def _with_footer(
-        self, file: File, parquet: ds.ParquetFileFormat, footer: pq.FileMetaData
-    ) -> ds.ParquetFileFragment:
-        """A fragment fetches its footer for itself, and keeps it. After a cut answer, it may have another file's."""
-        for _ in range(_READS):
-            fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
-            with contextlib.suppress(pa.ArrowInvalid):
-                if fragment.metadata.equals(footer):
-                    return fragment
-        raise Error(f"the store gave {_READS} answers for the footer of {file.path} that differ from its first")
 
     def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool]:
         """Returns a file's last bytes, with its footer, and whether it has a seal."""
@@ -135,6 +126,22 @@ class Opener:
                 self._tails.popitem(last=False)
 
 
+def with_footer(
+    parquet: ds.ParquetFileFormat,
+    path: str,
+    filesystem: pa.fs.FileSystem,
+    size: int | None,
+    is_right: Callable[[pq.FileMetaData], bool],
+) -> ds.ParquetFileFragment:
+    """A fragment fetches its footer for itself, and keeps it. After a cut answer, it may have another file's."""
+    for _ in range(_READS):
+        fragment = parquet.make_fragment(path, filesystem, file_size=size)
+        with contextlib.suppress(pa.ArrowInvalid):
+            if is_right(fragment.metadata):
+                return fragment
+    raise Error(f"the store gave {_READS} answers for the footer of {path} that differ from its first")
+
+
 def _damaged(file: File, cause: str) -> Error:
     return Error(f'{file.path} is damaged: {cause}. See "tamp verify --contents"')
 
@@ -142,23 +149,6 @@ def _damaged(file: File, cause: str) -> Error:
 def _compare(file: File, found: int, declared: int) -> None:
     if found != declared:
         raise _damaged(file, "its bytes differ from its checksum")
-
-
-def read_range(source: pa.NativeFile, start: int, count: int) -> bytes:
-    """If an answer is short, or ends within its headers, pyarrow's S3 client reports success and leaves the buffer's end as it was."""
-    if not count:
-        return b""
-    data = bytearray(count)
-    for mark in _MARKS:
-        data[-1] = mark
-        source.seek(start)
-        filled = source.readinto(data)
-        if filled < count or data[-1] != mark:
-            return bytes(data[:filled])
-    raise OSError(
-        f"the store gave {len(_MARKS)} answers in a row without all of {count} bytes. "
-        "pyarrow cannot read through a gateway that shortens ranges"
-    )
 
 
 def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:

@@ -5,14 +5,17 @@ from typing import Any
 
 import pyarrow as pa
 
-from ._columns import UNTYPED, Columns, holds, schema_of
+from ._columns import UNTYPED, Columns, holds, is_view, schema_of, stores
 from ._errors import BadDataError
+from ._run import without_views
 
 
 def as_table(rows: Any) -> pa.Table:
     try:
         return _with_index(rows)
-    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+    except BadDataError:
+        raise
+    except Exception as error:
         raise BadDataError(f"the rows cannot be made an Arrow table: {error}") from error
 
 
@@ -26,6 +29,9 @@ def _with_index(rows: Any) -> pa.Table:
         repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
         return pa.Table.from_pandas(rows, preserve_index=not all(repeats))
     table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+    # A polars frame's categories are views, which Arrow cannot reorder or write.
+    if any(stores(field.type, is_view) for field in table.schema):
+        table = without_views(table)
     for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
         # The range cannot be made a column here, since the table may have been filtered or sorted since.
         if isinstance(index, dict) and index["name"] is not None and not _is_among(table, index):
@@ -48,7 +54,9 @@ def _repeats_column(frame: Any, level: int) -> bool:
     name = frame.index.names[level]
     if name is None or name not in frame.columns:
         return False
-    if not frame.index.get_level_values(level).to_series(index=frame.index).equals(frame[name]):
+    values = frame.index.get_level_values(level).to_series(index=frame.index)
+    # An index may have a wider type than its column.
+    if not values.equals(frame[name]) and values.tolist() != frame[name].tolist():
         raise BadDataError(
             f"the index {name!r} has other values than the column of that name; rename or drop one of them"
         )

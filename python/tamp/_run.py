@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._columns import UNTYPED, Columns, holds, is_unusual_json, is_view, plain, retyped, schema_of
+from ._columns import UNTYPED, Columns, holds, is_unusual_json, is_view, plain, retyped, schema_of, stores
 from ._errors import BadDataError
 from ._marks import TEXTS, parts_of
 from ._options import Options
@@ -128,7 +128,7 @@ def without_views(rows: pa.Table) -> pa.Table:
         if is_unusual_json(field.type):
             texts = rows[i].cast(field.type.storage_type).cast(pa.string())
             rows = rows.set_column(i, field.with_type(pa.json_()), texts.cast(pa.json_()))
-    fields = [retyped(field, _without_view) if holds(field.type, is_view) else field for field in rows.schema]
+    fields = [retyped(field, _without_view) if stores(field.type, is_view) else field for field in rows.schema]
     return rows if fields == list(rows.schema) else rows.cast(pa.schema(fields, rows.schema.metadata))
 
 
@@ -213,10 +213,10 @@ def _leaves_with_true_bounds(rows: pa.Table) -> list[str] | bool:
 
 
 def _has_nan(column: pa.ChunkedArray) -> bool:
-    """It does not look inside nested floats, and takes them to have some."""
+    """It does not look inside nested or coded floats, and takes them to have some."""
     if column.type in (pa.float32(), pa.float64()):
         return bool(pc.any(pc.is_nan(column)).as_py())
-    return holds(column.type, pa.types.is_floating)
+    return stores(column.type, pa.types.is_floating)
 
 
 def _without_view(kind: pa.DataType) -> pa.DataType:

@@ -17,7 +17,7 @@ import pyarrow.dataset as ds
 from . import _thrift
 from ._errors import Error
 from ._newest import in_memory
-from ._opening import read_range
+from ._ranges import read_range
 from ._thrift import BINARY, I64, LIST, MAGIC, STRUCT, TRUE, Struct
 
 # A smaller file or row group is not worth the further requests.

@@ -1,11 +1,9 @@
 """What a writer confirms can be read and merged, and damage is an error."""
 
 import gc
-import http.server
 import io
 import multiprocessing
 import pickle
-import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -13,7 +11,6 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-import google_crc32c
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -25,7 +22,7 @@ from test_types import merged
 from test_values import create, read
 
 import tamp
-from tamp import _opening, _run
+from tamp import _opening, _ranges, _run, _seal, _thrift
 
 Command = Callable[..., str]
 PAIR = pa.list_(pa.float32(), 2)
@@ -340,7 +337,7 @@ def test_a_read_that_fills_no_buffer_is_repeated() -> None:
             self.cuts -= 1
             return len(buffer) if self.cuts >= 0 else super().readinto(buffer)
 
-    assert _opening.read_range(Cut(bytes(range(100))), 10, 50) == bytes(range(10, 60))
+    assert _ranges.read_range(Cut(bytes(range(100))), 10, 50) == bytes(range(10, 60))
 
 
 def test_a_mended_file_is_read_without_python(
@@ -391,50 +388,85 @@ def test_a_file_with_wide_deltas_is_read(client: tamp.Client, command: Command, 
         assert snapshot.dataset().count_rows(filter=ds.field("f") != 1) == 1
 
 
-@pytest.mark.parametrize("missing", [1, 1000])
-@pytest.mark.parametrize("has_checksum", [False, True])
-def test_a_store_that_shortens_ranges_gives_no_wrong_rows(missing: int, has_checksum: bool) -> None:
-    rows, sink = pa.table({"k": pa.repeat(-1, 1_200_000)}), pa.BufferOutputStream()
-    pq.write_table(rows, sink, compression="none", use_dictionary=False, row_group_size=len(rows))
-    data = sink.getvalue().to_pybytes()
-    cap = pq.read_metadata(pa.BufferReader(data)).row_group(0).column(0).total_compressed_size - missing
-
-    class Gateway(http.server.BaseHTTPRequestHandler):
-        def do_HEAD(self) -> None:
-            self.send_response(200)
-            self.send_header("Content-Length", str(len(data)))
-            self.end_headers()
-
-        def do_GET(self) -> None:
-            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
-            body = data[first : last + 1][:cap]
-            self.send_response(206)
-            self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        address = f"127.0.0.1:{server.server_port}"
-        store = pa.fs.S3FileSystem(scheme="http", endpoint_override=address, region="us-east-1", anonymous=True)
-        file = tamp.File("b/k", len(data), len(rows), "", 0, 0, google_crc32c.value(data) if has_checksum else None)
-        try:
-            with pytest.raises(OSError, match="shortens"):
-                _opening.Opener(store).open(file, ds.ParquetFileFormat())
-            cap = len(data)
-            assert _opening.Opener(store).open(file, ds.ParquetFileFormat()).to_table() == rows
-        finally:
-            server.shutdown()
+@pytest.mark.parametrize("kind", [pl.Categorical(), pl.Enum(["a", "b"])], ids=["categorical", "enum"])
+def test_a_polars_frame_with_categories_is_stored(client: tamp.Client, kind: pl.DataType, table: str) -> None:
+    name = table + "-sorted"
+    client.create_table(name, pl.DataFrame(schema={"x": kind}).to_arrow().schema, sort_by=["x"], policy={"fan_in": 2})
+    frame = pl.DataFrame({"x": pl.Series(["b", "a"], dtype=kind)}).with_columns(s=pl.struct("x"))
+    for _ in range(2):
+        client.append(name, frame)
+    assert merged(client, name).to_pylist() == [{"x": x, "s": {"x": x}} for x in "aabb"]
+    assert pl.read_parquet(stored(client, name)[0]).schema == frame.schema
 
 
-def test_a_read_is_whole_whatever_its_last_byte() -> None:
-    class Short(io.BytesIO):
-        def readinto(self, buffer: Any) -> int:
-            return super().readinto(memoryview(buffer)[:-1]) + 1
+def test_a_part_that_fails_in_any_way_fails_alone(
+    client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Unconvertible:
+        def __arrow_c_stream__(self, requested_schema: object = None) -> None:
+            raise KeyError("surprise")
 
-    for last in range(256):
-        data = bytes([last]) * 50
-        assert _opening.read_range(io.BytesIO(data), 0, 50) == data
-        with pytest.raises(OSError, match="without"):
-            _opening.read_range(Short(data), 0, 50)
+    def failing(rows: pa.Table) -> pa.Table:
+        if "odd" in rows.column_names:
+            raise RuntimeError("surprise")
+        return rows
+
+    monkeypatch.setattr(_run, "without_views", failing)
+    parts = [pa.table({"k": [1]}), pa.table({"k": [2], "odd": [1]}), Unconvertible()]
+    with pytest.raises(tamp.FlushError, match=r"2 of 3.*surprise"):
+        client.flush([tamp.Append(table, rows) for rows in parts])
+    assert read(client, table) == [{"k": 1}]
+
+
+def test_an_index_that_equals_its_column_is_taken_whatever_its_type(client: tamp.Client, table: str) -> None:
+    client.append(table, pd.DataFrame({"id": pd.Series([1, 2, 3], dtype="int32"), "k": 0}).set_index("id", drop=False))
+    assert [row["id"] for row in read(client, table)] == [1, 2, 3]
+    with pytest.raises(tamp.BadDataError, match="index"):
+        client.append(table, pd.DataFrame({"k": [1], "f": [2.0**60]}, pd.Index([2**60 + 1], name="f")))
+
+
+def test_a_key_is_not_rounded_to_a_narrower_float(client: tamp.Client, table: str) -> None:
+    name, rows = table + "-floats", pa.table({"k": pa.array([0.1, 0.7], pa.float32())})
+    client.create_table(name, rows.schema, sort_by=["k"])
+    client.append(name, rows)
+    with pytest.raises(tamp.BadDataError, match="float32"):
+        client.snapshot(name, min_key=0.7)
+    for key in rows["k"][1], rows["k"][1].as_py(), rows["k"].to_numpy()[1]:
+        with client.snapshot(name, key=key) as snapshot:
+            assert snapshot.dataset().to_table() == rows[1:]
+
+
+def test_nan_is_found_in_a_dictionary_or_an_extension(client: tamp.Client, table: str) -> None:
+    floats = pa.array([1.0, float("nan")])
+    opaque = pa.ExtensionArray.from_storage(pa.opaque(floats.type, "a", "b"), floats)
+    client.append(table, pa.table({"k": [1, 2], "coded": floats.dictionary_encode(), "opaque": opaque}))
+    group = pq.read_metadata(pa.BufferReader(stored(client, table)[0])).row_group(0)
+    assert [group.column(leaf).is_stats_set for leaf in range(3)] == [True, False, False]
+
+
+def test_a_footer_whose_total_of_rows_is_wrong_is_read(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "a.parquet"
+    pq.write_table(pa.table({"k": [1, 2]}), path)
+    data, metadata = path.read_bytes(), _thrift.of_footer(pq.read_metadata(path))
+    path.write_bytes(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(metadata | {3: (_thrift.I64, 0)}))
+    assert command("put", table, str(path)).startswith("Committed 2")
+    with client.snapshot(table) as snapshot:
+        assert snapshot.dataset().count_rows() == len(snapshot.dataset().to_table()) == 2
+
+
+def test_a_dataset_refuses_the_filters_that_duckdb_hands_on_in_part(client: tamp.Client, table: str) -> None:
+    rows = """
+        SELECT i AS k, if(i = 7, NULL, i) AS x, if(i = 3, 'infinity', '2027-01-01')::DATE AS d, DATE '2027-01-01' AS near
+        FROM range(5000) t(i)
+    """
+    for _ in range(3):
+        client.append(table, duckdb.sql(rows).to_arrow_table())
+    with client.snapshot(table) as snapshot, duckdb.connect(config={"threads": 1}) as db:
+        db.register("t", snapshot.dataset())
+        for query in "SELECT x FROM t ORDER BY x NULLS FIRST LIMIT 6", "FROM t WHERE d IN ('2027-01-02', 'infinity')":
+            with pytest.raises((tamp.Error, duckdb.Error), match=r"snapshot's duckdb\(\)"):
+                db.sql(query).fetchall()
+        query = "SELECT x FROM t WHERE x IS NOT NULL AND near = '2027-01-01' ORDER BY x LIMIT 4"
+        assert db.sql(query).fetchall() == [(0,), (0,), (0,), (1,)]

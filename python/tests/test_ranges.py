@@ -1,0 +1,145 @@
+"""An answer that lacks some of its bytes gives no wrong rows."""
+
+import contextlib
+import http.server
+import io
+import os
+import pickle
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import google_crc32c
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+
+import tamp
+from tamp import _opening, _ranges
+from tamp._dataset import files_dataset
+from tamp._options import Options
+
+
+class Gateway(http.server.BaseHTTPRequestHandler):
+    server: "Store"
+
+    def do_HEAD(self) -> None:
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(self.server.objects[self.path])))
+        self.end_headers()
+
+    def do_GET(self) -> None:
+        if self.server.cuts:
+            self.server.cuts -= 1
+            self.wfile.write(b"HTTP/1.1 206 Partial Content\r\nAccept-Ranges: by")
+            return
+        data = self.server.objects[self.path]
+        first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+        body = data[first : last + 1][: self.server.cap]
+        self.send_response(206)
+        self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class Store(http.server.ThreadingHTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Gateway)
+        self.objects: dict[str, bytes] = {}
+        self.cap: int | None = None
+        self.cuts = 0
+        address = f"127.0.0.1:{self.server_port}"
+        self.filesystem = pa.fs.S3FileSystem(
+            scheme="http", endpoint_override=address, region="us-east-1", anonymous=True
+        )
+
+    def add(self, name: str, rows: pa.Table, has_checksum: bool = True) -> tamp.File:
+        sink = pa.BufferOutputStream()
+        pq.write_table(rows, sink, compression="none", use_dictionary=False, row_group_size=len(rows))
+        data = self.objects[f"/b/{name}"] = sink.getvalue().to_pybytes()
+        return tamp.File(
+            f"b/{name}", len(data), len(rows), "", 0, 0, google_crc32c.value(data) if has_checksum else None
+        )
+
+    def open(self, file: tamp.File) -> ds.ParquetFileFragment:
+        return _opening.Opener(self.filesystem).open(file, ds.ParquetFileFormat())
+
+
+@contextlib.contextmanager
+def serving() -> Iterator[Store]:
+    with Store() as store:
+        threading.Thread(target=store.serve_forever, daemon=True).start()
+        try:
+            yield store
+        finally:
+            store.shutdown()
+
+
+@pytest.mark.parametrize("missing", [1, 1000])
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_a_store_that_shortens_ranges_gives_no_wrong_rows(missing: int, has_checksum: bool) -> None:
+    rows = pa.table({"k": pa.repeat(-1, 1_200_000)})
+    with serving() as store:
+        file = store.add("k", rows, has_checksum)
+        footer = pq.read_metadata(pa.BufferReader(store.objects["/b/k"]))
+        store.cap = footer.row_group(0).column(0).total_compressed_size - missing
+        with pytest.raises(OSError, match="shortens"):
+            store.open(file)
+        store.cap = None
+        assert store.open(file).to_table() == rows
+
+
+def read_through_cuts() -> None:
+    with serving() as store:
+        tables = [pa.table({"k": pa.repeat(k, 20_000)}) for k in (1, 2)]
+        earlier, wanted = (store.open(store.add(str(i), rows)) for i, rows in enumerate(tables))
+        assert pickle.loads(pickle.dumps(wanted)).to_table() == tables[1]
+        for _ in range(20):
+            for _ in range(10):
+                earlier.to_table()
+            store.cuts = 1
+            with contextlib.suppress(OSError, pa.ArrowException):
+                assert wanted.to_table() == tables[1], "it gave another file's rows"
+        # The process must exit though reads are under way.
+        ds.FileSystemDataset([wanted] * 200, tables[1].schema, wanted.format).head(1)
+
+
+@pytest.mark.parametrize("allocator", pa.supported_memory_backends())
+def test_an_answer_that_ends_in_its_headers_gives_no_other_files_rows(allocator: str) -> None:
+    code = "import test_ranges; test_ranges.read_through_cuts()"
+    env = os.environ | {"ARROW_DEFAULT_MEMORY_POOL": allocator, "PYTHONPATH": os.pathsep.join(sys.path)}
+    done = subprocess.run(
+        [sys.executable, "-c", code], env=env, capture_output=True, text=True, timeout=600, check=False
+    )
+    assert done.returncode == 0, done.stderr[-2000:]
+
+
+def test_a_read_is_whole_whatever_its_last_byte() -> None:
+    class Short(io.BytesIO):
+        def readinto(self, buffer: Any) -> int:
+            return super().readinto(memoryview(buffer)[:-1]) + 1
+
+    for last in range(256):
+        data = bytes([last]) * 50
+        assert _ranges.read_range(io.BytesIO(data), 0, 50) == data
+        with pytest.raises(OSError, match="without"):
+            _ranges.read_range(Short(data), 0, 50)
+
+
+def test_a_pickled_dataset_takes_no_other_footer() -> None:
+    with serving() as store:
+        store.add("other", pa.table({"k": [1]}))
+        rows = pa.table({"k": [1, 2]})
+        files, options = [[[store.add("k", rows)]]], Options(sort_by=["k"])
+        dataset = files_dataset(files, options, rows.schema, _opening.Opener(store.filesystem), None, for_view=False)
+        sent, own = pickle.dumps(dataset), store.objects["/b/k"]
+        # This stands for a buffer that still has the footer that was read before.
+        store.objects["/b/k"] = store.objects["/b/other"]
+        with pytest.raises(tamp.Error, match="footer"):
+            pickle.loads(sent).count_rows()
+        store.objects["/b/k"] = own
+        assert pickle.loads(sent).to_table() == rows
