@@ -146,10 +146,14 @@ func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, e
 					break
 				}
 				seen, after = seen+1, t.ID()
-				if r := next(t.Retention(), limit); r != nil && !Stalled(t.Retention(), now) && !t.Tidying() { // Otherwise drops could pile up.
+				if r := next(t.Retention(), limit); r != nil && !t.Tidying() { // Otherwise drops could pile up.
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: uint64(t.ID()), Revision: t.Info().GetRevision(), Retention: r})
-				} else if Stalled(t.Retention(), now) {
-					stalledTables, example = stalledTables+1, t.Spec().GetName()
+				}
+				if Stalled(t.Retention(), now) {
+					stalledTables++
+				}
+				if Stalled(t.Retention(), limit) {
+					example = t.Spec().GetName()
 				}
 			}
 		})
@@ -160,7 +164,10 @@ func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, e
 	if err == nil {
 		shard.SetStalled(stalledTables)
 	}
-	if stalledTables > 0 {
+	if stalledTables > 0 && limit.Before(now) {
+		err = errors.Join(err, fmt.Errorf("this node's clock is %v ahead of the other members' or the store's, and retention goes by the slower: put the wrong one right", now.Sub(limit).Round(time.Second)))
+	}
+	if example != "" {
 		err = errors.Join(err, fmt.Errorf(`nothing more expires in table %q, since it was restored or this node's clock is far ahead of its cutoff; if the clock and the period are right, run "tamp resume --retention"`, example))
 	}
 	return visits, errors.Join(err, alters.Wait())

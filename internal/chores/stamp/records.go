@@ -90,6 +90,13 @@ func (r Records) NoteExport(ctx context.Context, table *tampv1.Table) error {
 	return err
 }
 
+// HasExport reports whether the store has the record of a table's export.
+func (r Records) HasExport(ctx context.Context, table *tampv1.Table) (bool, error) {
+	shard := rules.ShardOfTableID(catalog.TableID(table.GetId()))
+	page, err := r.Store.List(ctx, r.exports(shard)+exportName(table.GetId(), table.GetSpec().GetName()), "")
+	return len(page) > 0, err
+}
+
 // NoteRevocation makes the store say that a credential is revoked.
 func (r Records) NoteRevocation(ctx context.Context, c *tampv1.Credential) error {
 	return putEmpty(ctx, r.Store, r.revocations()+revocationName(c))

@@ -169,8 +169,12 @@ func (r Records) list(ctx context.Context, shard uint32) (found []stamp, err err
 	return found, err
 }
 
-// LongestSilence is how long a healthy cluster may go without a stamp: a cold start's minute, then the second release's interval.
-const LongestSilence = time.Minute + stampEvery + 10*time.Second
+const (
+	// UsualSilence is how long a running cluster of this release may go without a stamp, except after a cold start.
+	UsualSilence = 2*firstShardStampEvery + time.Second
+	// LongestSilence also allows for a cold start's minute, and then the second release's interval.
+	LongestSilence = time.Minute + stampEvery + 10*time.Second
+)
 
 // AwaitStamp waits until the cluster's shard 0 would notice a rollback of the store to before the call. It reports false
 // if no stamp comes in time, as when the cluster is not running.
@@ -204,7 +208,7 @@ func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stam
 	if err != nil || len(found) == 0 || found[len(found)-1].counter <= max(known.GetWritten().GetCounter(), known.GetNamed().GetCounter()) {
 		return false, err
 	}
-	return r.AwaitStamp(ctx, env, 2*firstShardStampEvery+time.Second)
+	return r.AwaitStamp(ctx, env, UsualSilence)
 }
 
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.

@@ -45,19 +45,40 @@ func (r *run) drillRestore(ctx context.Context) error {
 		// The neighbour's files were never stored, so a restore would refuse the backup.
 		return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
 	}
-	restored, err := local.Start(ctx, local.Config{
-		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
-		Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,
-		// A backup from after an upgrade needs the new release, which also opens one from before it.
-		Executable: r.nextRelease,
-	})
-	if err != nil {
-		return found(11, "backup not restored", "%v", err)
-	}
-	if err := errors.Join(r.scanRestored(ctx, restored), restored.Close()); err != nil {
-		return err
+	// The first drill exports a table and is lost. The second must know of that, and ends it, so that the files can go.
+	for i, exports := range []bool{true, false} {
+		restored, err := local.Start(ctx, local.Config{
+			Dir: filepath.Join(r.dir, disksFolder, fmt.Sprint("restored-", i+1)), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
+			Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,
+			// A backup from after an upgrade needs the new release, which also opens one from before it.
+			Executable: r.nextRelease,
+		})
+		if err != nil {
+			return found(11, "backup not restored", "%v", err)
+		}
+		if err = r.scanRestored(ctx, restored); err == nil {
+			err = setExported(ctx, restored, r.tableNames()[0], exports)
+		}
+		if err := errors.Join(err, restored.Close()); err != nil {
+			return err
+		}
 	}
 	return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
+}
+
+// setExported begins or ends a table's export. One that it is to end must come back from the store.
+func setExported(ctx context.Context, restored *local.Cluster, name string, exported bool) error {
+	return await(ctx, patience, time.Second, 11, "export lost by a second restore", func(ctx context.Context) error {
+		table, err := restored.Client.GetTable(ctx, name)
+		if err != nil {
+			return err
+		}
+		if !exported && !table.GetExported() {
+			return fmt.Errorf("%s is not exported", name)
+		}
+		_, err = restored.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: name, Exported: &exported})
+		return err
+	})
 }
 
 func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {

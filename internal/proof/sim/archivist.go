@@ -147,7 +147,7 @@ func (w *world) pathsIn(in backup.Info) map[string]bool {
 // excuseUnmarked lets a backup expire in a round that began while the store had lost the mark of an unfinished export.
 func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 	for id, saved := range w.store.backups {
-		if wasComplete[id] && !saved.complete && saved.exported && w.store.requestedBy.wokeAt <= saved.unmarkedUntil {
+		if wasComplete[id] && !saved.complete && saved.exported && !saved.confirmed && w.store.requestedBy.wokeAt <= saved.unmarkedUntil {
 			w.reach("export lost with its mark")
 			saved.exported = false
 		}

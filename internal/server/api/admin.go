@@ -52,7 +52,9 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	s.locateRemoval(ctx, req)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {
-		err = s.recordExport(ctx, outcome.GetTable())
+		if err = s.recordExport(ctx, outcome.GetTable()); err == nil {
+			err = s.confirmExport(ctx, outcome.GetTable())
+		}
 	}
 	if err == nil && outcome.GetTotalsLag() {
 		// The change stands even if this read fails.

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/intake"
@@ -47,6 +48,7 @@ type Service struct {
 	decoded      intake.Budget
 	backups      backupCache
 	watch        watch
+	parent       backup.ParentWatch
 }
 
 // New returns the service of a node, which need not be in a cluster yet.

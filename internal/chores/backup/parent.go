@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A ParentWatch confirms a drill's exports. Once the drill is gone, only their records keep the cluster that it was restored
+// from off the files, and only a later stamp of that cluster shows if a rollback has taken one. The zero value is ready.
+type ParentWatch struct {
+	mu sync.Mutex
+	// When the last wait began, and whether no stamp came.
+	began  time.Time
+	silent bool
+}
+
+// Confirm follows the record of a table's export. Calls share their waits. A silent parent fails none, since that is what every real restore has.
+func (w *ParentWatch) Confirm(ctx context.Context, env chores.Env, vault *Vault, genesis *tampv1.Genesis, table *tampv1.Table) error {
+	recordedAt := env.Now()
+	source, err := ParseID(genesis.GetRestoredFrom())
+	if err != nil || !table.GetExported() {
+		return nil //nolint:nilerr // The cluster was not restored.
+	}
+	if err := w.await(ctx, env, vault, source, recordedAt); err != nil {
+		return err
+	}
+	found, err := vault.records(genesis.GetClusterId()).HasExport(ctx, table)
+	if err == nil && !found {
+		return errors.New("the store has lost the record")
+	}
+	return err
+}
+
+func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID, since time.Time) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	began := env.Now()
+	if w.began.After(since) || w.silent && began.Sub(w.began) < time.Minute {
+		return nil
+	}
+	// An operator who deletes that backup says that only one of the two clusters can run again.
+	in, err := vault.Find(ctx, source)
+	stamped := false
+	if err == nil && len(in.paths) > 0 {
+		stamped, err = vault.records(source.Cluster).AwaitStamp(ctx, env, stamp.UsualSilence)
+	}
+	if err == nil {
+		w.began, w.silent = began, !stamped
+	}
+	return err
+}

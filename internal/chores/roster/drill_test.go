@@ -1,0 +1,67 @@
+package roster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/proof/known"
+)
+
+func (c *cluster) confirmExport(watch *backup.ParentWatch) error {
+	return watch.Confirm(c.Context(), chores.Machine{}, c.vault(), c.genesis, c.info())
+}
+
+// loseADrillsExport rolls the store back to just before a drill's export, and clears the drill away.
+func (c *cluster) loseADrillsExport(id backup.ID) {
+	drill := c.restore(id)
+	time.Sleep(time.Minute + 100*time.Millisecond)
+	before := c.store.copyOfDisk()
+	drill.setExported(true)
+	c.must(drill.confirmExport(new(backup.ParentWatch)))
+	drill.stop()
+	c.store.mount(before)
+	c.deleteBackup(id)
+}
+
+func TestARollbackThatTakesADrillsExportIsNoticed(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		c.loseADrillsExport(c.backUp())
+		c.merge()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("rolled back")
+	})
+}
+
+func TestARollbackThatTakesADrillsExportBesideAStoppedClusterFreesNoFile(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		c.stop()
+		c.loseADrillsExport(id)
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		c.merge()
+		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
+	})
+}
+
+func TestARestoredClusterWaitsOnceForALostParentAndNoticesALostRecord(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		id := c.backUp()
+		c.stop()
+		c = c.restore(id).settled()
+		c.setExported(true)
+		var watch backup.ParentWatch
+		c.must(c.confirmExport(&watch))
+		began := time.Now()
+		c.must(c.confirmExport(&watch))
+		if waited := time.Since(began); waited != 0 {
+			t.Errorf("the second export waited %v", waited)
+		}
+		c.stop()
+		if c.remove("exports/"); c.confirmExport(&watch) == nil {
+			t.Error("the export succeeded with no record")
+		}
+	})
+}
