@@ -130,6 +130,8 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		for _, t := range tables {
 			if t.Retention != nil && t.retention == nil {
 				fmt.Fprintf(out.stdout, "Table %q had a retention of %v, which is off here. To drop what has expired since, use \"tamp table retain\".\n", t.Name, period(t.Retention.GetSeconds()))
+			} else if t.retention.GetPaused() {
+				fmt.Fprintf(out.stdout, "The retention of table %q is paused. If %v is still right, run \"tamp resume --retention\" on it.\n", t.Name, period(t.retention.GetSeconds()))
 			}
 		}
 		if fresh > 0 {

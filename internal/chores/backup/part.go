@@ -66,13 +66,13 @@ func (v *Vault) save(ctx context.Context, p part) (int64, error) {
 	return int64(size), v.mark(ctx, ID{p.header.Cluster, p.header.Number}, receiptName(p.header.Shard, int64(size)))
 }
 
-func decodePart(from io.Reader, want *wire.BackupHeader) (c *catalog.Catalog, err error) {
+func decodePart(from io.Reader, want *wire.BackupHeader, load func(io.Reader) (*catalog.Catalog, error)) (c *catalog.Catalog, err error) {
 	err = logstore.ReadFramed(from, partMagic, func(content io.Reader) error {
 		r, header := bufio.NewReader(content), &wire.BackupHeader{}
 		if err := protodelim.UnmarshalFrom(r, header); err != nil || !proto.Equal(header, want) {
 			return cmp.Or(err, errors.New("it belongs to another backup or shard"))
 		}
-		c, err = catalog.Load(r)
+		c, err = load(r)
 		return err
 	})
 	return c, err
@@ -80,13 +80,17 @@ func decodePart(from io.Reader, want *wire.BackupHeader) (c *catalog.Catalog, er
 
 // Load reads and verifies one shard of a complete backup.
 func (v *Vault) Load(ctx context.Context, in Info, shard uint32) (*catalog.Catalog, error) {
+	return v.loadWith(ctx, in, shard, catalog.Load)
+}
+
+func (v *Vault) loadWith(ctx context.Context, in Info, shard uint32, load func(io.Reader) (*catalog.Catalog, error)) (*catalog.Catalog, error) {
 	header := headerOf(in.ID, shard, in.Shards)
 	r, err := v.store.Get(ctx, v.partPath(header), 0, math.MaxInt64)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
-	c, err := decodePart(r, header)
+	c, err := decodePart(r, header, load)
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", v.partPath(header), err)
 	}

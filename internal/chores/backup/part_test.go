@@ -21,17 +21,17 @@ func somePart(t testing.TB) []byte {
 
 func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
 	whole, header := somePart(t), headerOf(someID, 0, 2)
-	if _, err := decodePart(bytes.NewReader(whole), header); err != nil {
+	if _, err := decodePart(bytes.NewReader(whole), header, catalog.Load); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := decodePart(bytes.NewReader(whole), headerOf(someID, 1, 2)); err == nil {
+	if _, err := decodePart(bytes.NewReader(whole), headerOf(someID, 1, 2), catalog.Load); err == nil {
 		t.Error("one shard's part passed for another's")
 	}
 	for i := range whole {
 		flipped := slices.Clone(whole)
 		flipped[i] ^= 1
 		for _, bad := range [][]byte{flipped, whole[:i]} {
-			if _, err := decodePart(bytes.NewReader(bad), header); err == nil {
+			if _, err := decodePart(bytes.NewReader(bad), header, catalog.Load); err == nil {
 				t.Errorf("damage at byte %d passed", i)
 			}
 		}
@@ -41,7 +41,7 @@ func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
 func FuzzDecodePart(f *testing.F) {
 	f.Add(somePart(f))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := decodePart(bytes.NewReader(data), headerOf(someID, 0, 2)); err == nil && c == nil {
+		if c, err := decodePart(bytes.NewReader(data), headerOf(someID, 0, 2), catalog.Load); err == nil && c == nil {
 			t.Error("no catalog and no error")
 		}
 	})

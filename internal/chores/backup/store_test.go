@@ -192,3 +192,12 @@ func TestAMissingBackupIsDeletedOnlyByItsIDAndWithConsent(t *testing.T) {
 	r.tamp("backup", "delete", id, "--yes")
 	r.awaitBackups()
 }
+
+func TestAnExportFromABackupPausesRetention(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("table", "create", "aging")
+	r.tamp("table", "retain", "aging", "1h", "--window-length", "1m")
+	if exported := r.tamp("export", "aging", "--backup", r.tamp("backup", "create"), "--unpaused"); !strings.Contains(exported, `"paused":true`) {
+		t.Errorf("the manifest is %s", exported)
+	}
+}

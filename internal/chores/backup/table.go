@@ -17,7 +17,7 @@ var ErrNoTable = errors.New("has no table")
 
 // LoadTable reads one table of a complete backup. That takes its whole shard into memory for a moment.
 func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (*catalog.Image, error) {
-	c, err := v.Load(ctx, in, rules.ShardOf(name, in.Shards))
+	c, err := v.loadWith(ctx, in, rules.ShardOf(name, in.Shards), catalog.LoadPast)
 	if err != nil {
 		return nil, err
 	}

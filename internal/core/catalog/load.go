@@ -22,8 +22,13 @@ const maxSnapshotItemBytes = 1 << 30
 var ErrNewerFormat = errors.New("the snapshot was written by a newer release: upgrade this node")
 
 // Load reads what a frozen catalog wrote, to its end, and checks it.
-func Load(from io.Reader) (*Catalog, error) {
-	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10)}
+func Load(from io.Reader) (*Catalog, error) { return load(from, false) }
+
+// LoadPast is Load for a catalog that is only listed, beside a cluster that has gone on from it.
+func LoadPast(from io.Reader) (*Catalog, error) { return load(from, true) }
+
+func load(from io.Reader, past bool) (*Catalog, error) {
+	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10), past: past}
 	version := r.length()
 	r.levelZero = version == levelZeroVersion
 	if r.err == nil && version != snapshotVersion && !r.levelZero {
@@ -199,6 +204,8 @@ type snapshotReader struct {
 	err error
 	// The snapshot is of level 0, so its records go through upgrade.go.
 	levelZero bool
+	// It is read by LoadPast.
+	past bool
 	// The runs of the last merge whose part was loaded.
 	merge  *Merge
 	drafts []draft

@@ -22,6 +22,10 @@ func (r *snapshotReader) upgradePage(c *Catalog, t *Table, packed string) string
 		return packed
 	}
 	facts := Facts{ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: true}
+	if r.past {
+		// All that was written before the upgrade has 0 in the cluster, so a guard of 0 would miss the writes since this snapshot.
+		facts.Written = t.version
+	}
 	cell := runstore.FirstCell(packed)
 	if newest, ok := t.Newest(cell); ok {
 		facts.First = newest.Last + 1
