@@ -51,7 +51,7 @@ type run struct {
 
 	// nodeEpisode is held while nodes are being broken or upgraded.
 	nodeEpisode sync.Mutex
-	// storeSwap is held while the store is the wrong one, or is being accepted.
+	// storeSwap is held while the store is the wrong one, or is being accepted or moved.
 	storeSwap sync.Mutex
 
 	log   io.Writer
@@ -108,7 +108,7 @@ func newFolder(dir string) (string, error) {
 // record leaves a history, and the facts that go with it, in the run's folder.
 func (r *run) record(ctx context.Context) (err error) {
 	r.plan = newPlan(r.config)
-	r.plan.Proxied = !r.external()
+	r.plan.Proxied, r.plan.MovesStore = !r.external(), r.movesStore
 	r.facts = facts{Seed: r.seed, Rate: r.rate, FanIn: r.fanIn, External: r.external(), EpochUnixNs: time.Now().UnixNano()}
 	if r.history, err = newRecorder(&r.plan, "lab"); err != nil {
 		return err
@@ -245,6 +245,9 @@ func (r *run) load(ctx context.Context) error {
 	tracks := r.tracks()
 	if r.resizes {
 		tracks = append(tracks, r.resize)
+	}
+	if r.movesStore {
+		tracks = append(tracks, r.moveStore)
 	}
 	if r.nextRelease != "" {
 		tracks = append(tracks, r.rollUpgrade)

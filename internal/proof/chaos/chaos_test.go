@@ -87,6 +87,18 @@ func TestPromisesHoldWhileMembersComeAndGo(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --duration 8s --rate 20 --fan-in 4 --tables 4 --shards 2 --lease 2s --delete-delay 1s --move-store --only kill,kill-worker --safety-only --dir "+t.TempDir())
+	must(t, err)
+	if r.Checked["moves of the store"] == 0 || r.Checked["deletes"] == 0 || r.RestoredTables == 0 {
+		t.Errorf("the report is %+v", r)
+	}
+}
+
 func TestACrowdNeedsNoStore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")

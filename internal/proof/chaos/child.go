@@ -124,7 +124,7 @@ func (c *child) run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		c.store = directStore{store}
+		c.store = c.Plan.direct(store)
 	}
 	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index), logSessions()); err != nil {
 		return err
@@ -148,7 +148,7 @@ func (c *child) run(ctx context.Context) (err error) {
 func (c *child) work(ctx context.Context) (err error) {
 	config := worker.Config{Mergers: map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.mergeDeclared)}, Slots: c.Plan.slots(), Name: c.name()}
 	if !c.Plan.Crowd {
-		config.Store = recordedStore{c.store, c.history} // A writer records its own puts, with their rows.
+		config.Store = c.Plan.direct(recordedStore{c.store, c.history}) // A writer records its own puts, with their rows.
 		config.Mergers = map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
 	}
 	// A program does not honour cuts, and one such merger keeps its worker from all jobs with cuts.

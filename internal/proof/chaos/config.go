@@ -43,12 +43,13 @@ type config struct {
 	nextRelease    string
 	triesNextLevel bool
 	resizes        bool
+	movesStore     bool
 }
 
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "next-release", "resize", "tls"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "next-release", "resize", "move-store", "tls"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -77,6 +78,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
 	f.StringVar(&c.nextRelease, "next-release", "", "`file` of tamp, built with -tags nextlevel: roll the nodes to it and back, and then finish the upgrade")
 	f.BoolVar(&c.triesNextLevel, "try-next-level", false, "keep making the call that only that build knows, while a running cluster is upgraded from outside")
+	f.BoolVar(&c.movesStore, "move-store", false, "keep moving the store to new addresses")
 	f.BoolVar(&c.resizes, "resize", false, "keep adding and removing members, live and dead, and break nodes while their seats move")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
@@ -137,6 +139,8 @@ func (c config) check() error {
 		return errors.New("--noisy needs an open cluster")
 	case c.crowd && c.python+c.linesMerger != "":
 		return errors.New("--python and --lines-merger need real files, and --crowd has none")
+	case c.movesStore && (c.crowd || c.noise != nil):
+		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
 	case c.resizes && c.nextRelease != "":
 		return errors.New("--resize adds nodes of this release, so it cannot go with --next-release")
 	case c.periods != "" && !c.external() && c.judge == "":

@@ -38,7 +38,7 @@ func (t *sideTable) writeLines(ctx context.Context) error {
 		return err
 	}
 	return t.ingest(ctx, t.random.Int64N(2), func(ingest *client.Ingest) ([]*tampv1.File, error) {
-		file, err := worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest).Upload(ctx, "0.txt", bytes.NewReader(text), int64(len(text)))
+		file, err := worker.NewTask(ingest.Lease.Lease, t.plan.direct(t.store), ingest).Upload(ctx, "0.txt", bytes.NewReader(text), int64(len(text)))
 		if err != nil {
 			return nil, err
 		}

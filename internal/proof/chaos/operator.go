@@ -88,7 +88,7 @@ func (t *sideTable) flush(ctx context.Context) error {
 			return err
 		}
 		defer ingest.Close()
-		files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest), t.smallRows())
+		files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, t.plan.direct(t.store), ingest), t.smallRows())
 		if err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (t *sideTable) replaceCell(ctx context.Context, cell *tampv1.Cells) error {
 		return err
 	}
 	defer ingest.Close()
-	files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest), t.smallRows())
+	files, err := t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, t.plan.direct(t.store), ingest), t.smallRows())
 	if err != nil {
 		return err
 	}

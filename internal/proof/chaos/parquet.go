@@ -78,7 +78,7 @@ func (t *sideTable) writeParquet(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		stored, err := worker.NewTask(ingest.Lease.Lease, directStore{t.store}, ingest).Upload(ctx, "0.parquet", data, size)
+		stored, err := worker.NewTask(ingest.Lease.Lease, t.plan.direct(t.store), ingest).Upload(ctx, "0.parquet", data, size)
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,9 @@ type plan struct {
 
 	Addresses []string
 	// Proxied says that Addresses are those of links that faults can cut.
-	Proxied            bool
+	Proxied bool
+	// MovesStore says that the store gets new addresses, which clients must follow.
+	MovesStore         bool
 	Store              *tampv1.Store
 	Lease, DeleteDelay time.Duration
 	Shards             uint32

@@ -184,7 +184,7 @@ func (t *sideTable) ingest(ctx context.Context, window int64, upload func(*clien
 
 func (t *sideTable) write(ctx context.Context, store worker.Store, window int64, rows []format.Row) error {
 	return t.ingest(ctx, window, func(ingest *client.Ingest) ([]*tampv1.File, error) {
-		return t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, directStore{store}, ingest), rows)
+		return t.history.uploadRun(ctx, worker.NewTask(ingest.Lease.Lease, t.plan.direct(store), ingest), rows)
 	})
 }
 

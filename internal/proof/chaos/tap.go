@@ -31,12 +31,8 @@ type tap struct {
 	unrecordedTable atomic.Uint64
 }
 
-func openTap(store string, history *recorder) (*tap, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	t := &tap{endpoint: "http://" + listener.Addr().String(), history: history}
+func openTap(store string, history *recorder) (_ *tap, err error) {
+	t := &tap{history: history}
 	t.proxy = &httputil.ReverseProxy{
 		// The Host header is signed, so it stays as it is.
 		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", store },
@@ -51,8 +47,18 @@ func openTap(store string, history *recorder) (*tap, error) {
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
 	t.server = &http.Server{Handler: t, ReadHeaderTimeout: patience}
+	t.endpoint, err = t.listen()
+	return t, err
+}
+
+// listen gives the tap one more address.
+func (t *tap) listen() (endpoint string, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
 	go func() { _ = t.server.Serve(listener) }() // It returns at close.
-	return t, nil
+	return "http://" + listener.Addr().String(), nil
 }
 
 func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -126,7 +126,7 @@ func (c *Checker) addBlock(l *lease, granted *tampv1.Lease) {
 }
 
 func (c *Checker) resolveBlock(l *lease) {
-	l.givenUp, l.lastOpen, l.expiry = c.overriddenFrom(l), l.granted, deadline{l.granted.sent, blockLeases * l.duration}
+	l.givenUp, l.lastOpen, l.expiry = c.closedFrom(l), l.granted, deadline{l.granted.sent, blockLeases * l.duration}
 	l.acknowledged.received = never
 	for _, u := range l.uses {
 		if u.release {

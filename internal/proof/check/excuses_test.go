@@ -46,6 +46,17 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(5 * time.Second)
 			s.merge(a, b)
 		}},
+		{"a move of the store ends no later lease", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			if !excused {
+				s.fault(&Fault{Effect: Effect_EFFECT_STORE_MOVE})
+			}
+			l := s.poll(a, b)
+			if excused {
+				s.fault(&Fault{Effect: Effect_EFFECT_STORE_MOVE})
+			}
+			s.renew(l, late)
+		}},
 		{"a removal ends no lease that outlived it", "lease ended early", func(s *script, excused bool) {
 			a, b := s.ingest(), s.ingest()
 			l := s.poll(b)

@@ -75,7 +75,7 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{0}
 }
 
-// What a fault does to the promises' time bounds. Only the last two excuse anything else.
+// What a fault does to the promises' time bounds. Only the last three excuse anything else.
 type Effect int32
 
 const (
@@ -94,6 +94,8 @@ const (
 	Effect_EFFECT_OVERRIDE Effect = 5
 	// The store served nothing, or an old state, and was mended afterwards. A read that missed an object shows no delete.
 	Effect_EFFECT_STORE_LOSS Effect = 6
+	// The store got a new address. An attempt or an ingest that was asked for before the move ended may be closed.
+	Effect_EFFECT_STORE_MOVE Effect = 7
 )
 
 // Enum value maps for Effect.
@@ -106,6 +108,7 @@ var (
 		4: "EFFECT_CLIENT",
 		5: "EFFECT_OVERRIDE",
 		6: "EFFECT_STORE_LOSS",
+		7: "EFFECT_STORE_MOVE",
 	}
 	Effect_value = map[string]int32{
 		"EFFECT_NONE":       0,
@@ -115,6 +118,7 @@ var (
 		"EFFECT_CLIENT":     4,
 		"EFFECT_OVERRIDE":   5,
 		"EFFECT_STORE_LOSS": 6,
+		"EFFECT_STORE_MOVE": 7,
 	}
 )
 
@@ -1032,7 +1036,7 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\n" +
 	"ACCESS_GET\x10\x01\x12\x12\n" +
 	"\x0eACCESS_MISSING\x10\x02\x12\x11\n" +
-	"\rACCESS_DELETE\x10\x03*\x95\x01\n" +
+	"\rACCESS_DELETE\x10\x03*\xac\x01\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vEFFECT_NONE\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_FAILOVER\x10\x01\x12\x11\n" +
@@ -1040,7 +1044,8 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x0fEFFECT_OVERLOAD\x10\x03\x12\x11\n" +
 	"\rEFFECT_CLIENT\x10\x04\x12\x13\n" +
 	"\x0fEFFECT_OVERRIDE\x10\x05\x12\x15\n" +
-	"\x11EFFECT_STORE_LOSS\x10\x06B2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
+	"\x11EFFECT_STORE_LOSS\x10\x06\x12\x15\n" +
+	"\x11EFFECT_STORE_MOVE\x10\aB2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
 
 var (
 	file_internal_proof_check_history_proto_rawDescOnce sync.Once

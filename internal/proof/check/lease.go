@@ -167,8 +167,19 @@ func (c *Checker) overriddenFrom(l *lease) time.Duration {
 	return from
 }
 
+// closedFrom is overriddenFrom for moves of the store too, which spare pins.
+func (c *Checker) closedFrom(l *lease) time.Duration {
+	from := c.overriddenFrom(l)
+	for _, f := range c.faults {
+		if f.effect == Effect_EFFECT_STORE_MOVE && l.kind != pin && l.granted.sent <= f.received {
+			from = min(from, f.sent)
+		}
+	}
+	return from
+}
+
 func (c *Checker) resolveLife(l *lease) {
-	l.givenUp, l.taken, l.lastOpen = never, c.overriddenFrom(l), l.granted
+	l.givenUp, l.taken, l.lastOpen = never, c.closedFrom(l), l.granted
 	// The no-progress limit counts from the first call to carry the highest count that arrived.
 	progressed, reported, progress := l.granted.sent, l.granted.sent, uint64(0)
 	for _, u := range l.uses {

@@ -105,6 +105,9 @@ func (c *Checker) Add(e *Event) {
 		if f.jump > 0 {
 			c.jumps = append(c.jumps, f)
 		}
+		if f.effect == Effect_EFFECT_STORE_MOVE {
+			c.verified("moves of the store")
+		}
 		if what.Fault.GetEffect() == Effect_EFFECT_OVERRIDE {
 			c.overridden = min(c.overridden, at.sent)
 		}
