@@ -17,9 +17,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A bodyReader has a large body wait for room twice: before it is read, and before it is decoded.
-// With one budget for both, the bodies that were read could leave no room to decode any.
-type bodyReader struct{ arriving, decoded intake.Budget }
+// A body in chunks states no length. It gets room for this much at first, and for the largest body only if that is too little.
+const firstChunksBytes = 256 << 10
+
+// A bodyReader has a large body wait for room before it is read, and again before it is decoded. Each wait has a budget
+// of its own, or the bodies that have passed one could leave no room for any to pass the next.
+type bodyReader struct{ beginning, arriving, decoded intake.Budget }
 
 // read returns the body, and a function to call when the request has been served.
 func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err error) {
@@ -27,20 +30,32 @@ func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err err
 	if err != nil || len(body) < intake.SmallBytes {
 		return body, func() {}, err
 	}
-	size := maxBodyBytes
+	ctx, caller := r.Context(), callerOf(r)
+	var arrived func()
 	if r.ContentLength > 0 {
-		size = int(min(r.ContentLength, maxBodyBytes))
+		arrived, err = b.arriving.Take(ctx, caller, int(min(r.ContentLength, maxBodyBytes)), 0)
+	} else {
+		arrived, err = b.beginning.TakeUpTo(ctx, caller, len(body), firstChunksBytes)
 	}
-	caller := callerOf(r)
-	arrived, err := b.arriving.Take(r.Context(), caller, size, 0)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer arrived()
+	if r.ContentLength <= 0 {
+		if body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r.Body), firstChunksBytes)); err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(body) == firstChunksBytes {
+		if arrived, err = b.arriving.TakeUpTo(ctx, caller, len(body), maxBodyBytes); err != nil {
+			return nil, nil, err
+		}
+		defer arrived()
+	}
 	if body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), r.Body)); err != nil {
 		return nil, nil, err
 	}
-	release, err = b.decoded.Take(r.Context(), caller, len(body), partsOf(body))
+	release, err = b.decoded.Take(ctx, caller, len(body), partsOf(body))
 	return body, release, err
 }
 

@@ -46,7 +46,16 @@ type claim struct {
 
 // Take waits until there is room for a request of so many bytes and parts. The function that it returns must be called once.
 func (b *Budget) Take(ctx context.Context, caller uint64, bytes, parts int) (release func(), err error) {
-	c := &claim{bytes: bytes, cost: min(2*bytes+parts*partBytes, BudgetBytes/2), granted: make(chan struct{})}
+	return b.take(ctx, caller, bytes, 2*bytes+parts*partBytes)
+}
+
+// TakeUpTo is Take for a request whose size is not known. While it waits it counts with the bytes that have come.
+func (b *Budget) TakeUpTo(ctx context.Context, caller uint64, come, most int) (release func(), err error) {
+	return b.take(ctx, caller, come, 2*most)
+}
+
+func (b *Budget) take(ctx context.Context, caller uint64, bytes, cost int) (release func(), err error) {
+	c := &claim{bytes: bytes, cost: min(cost, BudgetBytes/2), granted: make(chan struct{})}
 	b.mu.Lock()
 	if b.callers == nil {
 		b.callers = map[uint64]*share{}
