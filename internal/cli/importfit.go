@@ -70,10 +70,14 @@ func (t *importing) checkFit(ctx context.Context, conn *connection) error {
 	if err != nil {
 		return err
 	}
-	return eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
+	merged := map[catalog.Cell]bool{}
+	err = eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		expired := t.Retention != nil && run.Window < t.Retention.Cutoff
 		// Nothing says which imported runs a merge here has taken in, so none may be missing.
 		isOwn := slices.ContainsFunc(run.Files, conn.isOwn)
+		if isOwn {
+			merged[cellOf(run)] = true
+		}
 		// A table that has been written to takes no new run, so a manifest that adds none is all that meets its own files.
 		if expired || isOwn && namesAll && len(t.fresh) == 0 {
 			return nil
@@ -84,6 +88,22 @@ func (t *importing) checkFit(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("table %q may have rows in partition %q and window %d that this export does not name. They may have been merged or removed since an earlier export, "+
 			"and would then count twice or come back: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
 	})
+	if err != nil {
+		return err
+	}
+	// A run counts as imported even once it has been dropped, and its path is never imported again.
+	for _, encoded := range t.Runs {
+		if cell := cellOf(encoded.Decode()); spare[cell] > 0 && !merged[cell] && !t.expiresInBoth(cell.Window) {
+			return fmt.Errorf("table %q no longer has rows in partition %q and window %d that this export names. They were imported, "+
+				"and have since been dropped, removed or merged away: undo the earlier import, or import into a new cluster", t.Name, cell.Partition, cell.Window)
+		}
+	}
+	return nil
+}
+
+// expiresInBoth reports whether the manifest's retention drops a window, or is about to. A running one here is no shorter.
+func (t *importing) expiresInBoth(window int64) bool {
+	return t.Retention != nil && window < t.Retention.Cutoff || t.retention != nil && !t.retention.Paused && window < t.retention.Cutoff
 }
 
 // namesAllImported reports whether the manifest has every run that was ever imported into the table.
