@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 
 	"google.golang.org/grpc"
 
@@ -22,7 +23,10 @@ func newHandler(n *node.Node, service *api.Service, self grpc.ClientConnInterfac
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", calls)
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(tampv1.MembersHeader, strconv.FormatUint(n.Placement().GetVersion(), 10))
+		calls.ServeHTTP(w, r)
+	})
 	mux.HandleFunc("GET /{$}", dashboard.Serve)
 	mux.HandleFunc("GET /dashboard/{file}", dashboard.Serve)
 	mux.Handle("GET /healthz", probe(n.Stuck))

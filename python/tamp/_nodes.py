@@ -24,7 +24,7 @@ LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 _FIRST_PATIENCE = 1.0
 _MAX_PATIENCE = 16.0
 _MAX_IDLE_CONNECTIONS = 8
-# A client that is in use asks this often whether members have been added or removed.
+# A client that is in use asks this often where the members are, and at once if an answer says that they have changed.
 _LEARN_EVERY = 5.0
 _CREATE = "/v1/tables?dropped_id="
 # No table has this id, so a request that names it makes none, and only learns the last drop.
@@ -60,6 +60,7 @@ class Nodes:
         # Those in use. The list is replaced, never changed.
         self._addresses = self._given
         self._learn_at = time.monotonic() + _LEARN_EVERY
+        self._members = "0"
         self._learner: threading.Thread | None = None
         self.timeout = timeout
         self._headers = {"Content-Type": "application/json", "Tamp-Client": os.urandom(8).hex()}
@@ -243,6 +244,8 @@ class Nodes:
                 raise Error(f"{address} is not trusted: {error.verify_message}. Give the cluster's ca.crt") from error
             raise _TryAgainError(str(error) or type(error).__name__) from error
         with self._lock:
+            if (members := response.getheader("Tamp-Members", self._members)) != self._members:
+                self._members, self._learn_at = members, 0
             idle = self._idle.setdefault((os.getpid(), address), [])
             if len(idle) < _MAX_IDLE_CONNECTIONS:
                 idle.append(connection)

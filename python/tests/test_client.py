@@ -375,7 +375,7 @@ def test_a_client_learns_the_member_that_replaces_its_own(
 ) -> None:
     for name in ("TAMP_CLUSTER", "TAMP_CREDENTIAL", "TAMP_CA"):
         monkeypatch.delenv(name)
-    monkeypatch.setattr(_nodes, "_LEARN_EVERY", 0)
+    monkeypatch.setattr(_nodes, "_LEARN_EVERY", 3600)  # The answers themselves must tell it.
     with contextlib.ExitStack() as stack:
 
         def start(name: str) -> str:

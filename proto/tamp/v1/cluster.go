@@ -14,6 +14,9 @@ const ClusterHeader = "tamp-cluster"
 // credentials divides its limit on leases between clients, and tells them apart by this, or else by their addresses.
 const ClientHeader = "tamp-client"
 
+// MembersHeader is on every HTTP answer of the API. It changes whenever the members do, which tells a client to ask for their addresses.
+const MembersHeader = "tamp-members"
+
 // LocalCluster is the addresses of the nodes that "tamp up" starts, and the default of every command.
 const LocalCluster = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
