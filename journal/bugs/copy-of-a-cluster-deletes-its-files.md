@@ -6,7 +6,7 @@
 An override on a copy of one folder began a new series of stamps, so it was the original that stopped.
 
 **Fix.** A data folder has a file that records its own time of birth, which no copying tool keeps. For an earlier release's folder, a file that was changed before it was made gives the copy away.
-If most members are on copies at a cold start, each shard logs a trouble that only `--accept-store` ends. An override is refused if the store has later stamps than the disks, and gets another within 9 s. [That was not enough](override-on-a-copy.md).
+If [most of a shard's replicas](partly-copied-cluster.md) are on copies at a cold start, it logs a trouble that only `--accept-store` ends. An override is refused if the store has later stamps than the disks, and gets another within 9 s. [That was not enough](override-on-a-copy.md).
 
 A copy could also stamp in the moment before its cold start was logged, and so stop its running original. The stamper now always logs a step, which follows that entry, and looks again before it writes.
 

@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,4 +38,50 @@ func TestAnOriginalRefusesToListFilesThatItsCopyHasDeleted(t *testing.T) {
 	r.wantFailure("cannot be read", "verify")
 	r.tamp("config", "set", "--accept-store")
 	must(t, list(&tampv1.ListFilesRequest{Table: tables[0]}))
+}
+
+// stopForGood stops every node, and reboots its machine. The first few get copies of their folders, and the rest get none.
+func (r *rig) stopForGood(copies int) {
+	r.tamp("backup", "create")
+	for i, node := range r.Nodes {
+		r.await("the folder to be marked", func() bool {
+			_, err := os.Stat(node.DataDir + "/home")
+			return err == nil
+		})
+		must(r.t, node.Stop())
+		must(r.t, os.RemoveAll(r.MarkerDir(i)))
+		must(r.t, os.Mkdir(r.MarkerDir(i), 0o700))
+		must(r.t, os.Rename(node.DataDir, node.DataDir+".original"))
+		if i < copies {
+			must(r.t, os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
+		}
+	}
+}
+
+// awaitCopied waits until every shard of the first node says that it is a copy.
+func (r *rig) awaitCopied() {
+	r.await("every shard to find itself out", func() bool {
+		status, _ := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
+		return len(status.GetShards()) > 0 && !slices.ContainsFunc(status.GetShards(), func(s *tampv1.ShardStatus) bool {
+			return !strings.Contains(s.GetStoreTrouble(), "the data folders were copied")
+		})
+	})
+}
+
+func TestTheShardsThatAnEmptyMemberLeadsInACopyWaitForAnOperator(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 12})
+	r.stopForGood(2)
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	r.awaitCopied()
+	r.tamp("config", "set", "--accept-store")
+	r.tamp("backup", "create")
+}
+
+func TestACopyOfOneShardsMembersWaitsForAnOperator(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Replicas: 1, Shards: 3})
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
 }

@@ -145,18 +145,7 @@ func TestABackupsMarksAskForItsEncryption(t *testing.T) {
 
 func TestACopyOfTheDataFoldersWaitsForAnOperator(t *testing.T) {
 	r := start(t, local.Config{Nodes: 3, Shards: 1})
-	r.tamp("backup", "create")
-	for i, node := range r.Nodes {
-		r.await("the folder to be marked", func() bool {
-			_, err := os.Stat(node.DataDir + "/home")
-			return err == nil
-		})
-		must(t, node.Stop())
-		must(t, os.RemoveAll(r.MarkerDir(i)))
-		must(t, os.Mkdir(r.MarkerDir(i), 0o700))
-		must(t, os.Rename(node.DataDir, node.DataDir+".original"))
-		must(t, os.CopyFS(node.DataDir, os.DirFS(node.DataDir+".original")))
-	}
+	r.stopForGood(3)
 	for _, node := range r.Nodes {
 		must(t, node.Start(r.ctx))
 	}
