@@ -118,6 +118,9 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { settleHome(collecting, n, service, cfg.Node.DataDir, log) })
 	serving.Go(func() { sec.run(collecting) })
 	serving.Go(func() { service.Watch(collecting) })
+	if cfg.Secrets != nil {
+		serving.Go(func() { service.EndLostCredentials(collecting, log) })
+	}
 	serving.Go(func() { announceExpiry(collecting, certificate, log) })
 	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)
 	if cfg.Listening != nil {

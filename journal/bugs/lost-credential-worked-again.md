@@ -1,0 +1,11 @@
+# A credential that an override had lost worked again
+
+**Found** by a model, on a secured cluster of six real members. It was in no list and was refused as unknown, yet it committed rows whenever shard 0 had no quorum.
+
+**Cause.** The other shards kept their copies, and nothing removed one that shard 0 had lost. A revocation goes to the copies by digest, so not even one of that name ended it.
+
+**Fix.** Shard 0's leader compares each copy with its own list, once for each incarnation, and revokes what it lacks. It reads the copy first, so that a credential that is being made never seems lost.
+
+**Test.** `TestScripts/lost-credential`.
+
+**What is left.** A shard that is down from before the override until shard 0 fails again has heard nothing, and still vouches.
