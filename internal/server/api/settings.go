@@ -68,6 +68,11 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if req.GetSettings().GetStore().GetEndpoint() != "" {
+		if err := s.carryRecords(ctx, newest.GetSettings()); err != nil {
+			return nil, err
+		}
+	}
 	if req.AcceptStore {
 		if err := s.noteAccepted(ctx, newest.GetSettings()); err != nil {
 			return nil, err

@@ -78,7 +78,10 @@ func (s *Service) recordsIn(settings *tampv1.Settings) (stamp.Records, error) {
 
 // checkOwnStore fails if a record may have gone to the wrong store. If nothing shows that yet, the shard writes it again later.
 func (s *Service) checkOwnStore(ctx context.Context, records stamp.Records) error {
-	if trouble := s.storeTrouble(ctx); trouble != "" && trouble != stamp.ErrOverridden.Error() {
+	switch trouble, err := s.storeTrouble(ctx); {
+	case err != nil:
+		return err
+	case trouble != "" && trouble != stamp.ErrOverridden.Error():
 		return errors.New(trouble)
 	}
 	stamped, err := records.Stamped(ctx)
@@ -88,10 +91,24 @@ func (s *Service) checkOwnStore(ctx context.Context, records stamp.Records) erro
 	return err
 }
 
-// storeTrouble returns why this node's replica of shard 0, if it has one, takes the store for the wrong one.
-func (s *Service) storeTrouble(ctx context.Context) (trouble string) {
-	_ = s.node.Inspect(ctx, catalog.BackupShard, func(c *catalog.Catalog) { trouble = c.Stamps().GetTrouble() })
-	return trouble
+// storeTrouble returns why a replica of shard 0 takes the store for the wrong one.
+func (s *Service) storeTrouble(ctx context.Context) (trouble string, err error) {
+	err = read[tampv1.NodeStatus]{
+		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{},
+		local: func(shard uint32) error {
+			return s.node.Inspect(ctx, shard, func(c *catalog.Catalog) { trouble = c.Stamps().GetTrouble() })
+		},
+		send: func(theirs *tampv1.NodeStatus) error {
+			for _, shard := range theirs.GetShards() {
+				if shard.GetShard() == catalog.BackupShard {
+					trouble = shard.GetStoreTrouble()
+					return nil
+				}
+			}
+			return errors.New("the member that was asked has no replica of shard 0 any more")
+		},
+	}.ofShard(ctx, s, catalog.BackupShard)
+	return trouble, err
 }
 
 // noteLeft follows a change of settings that may have moved the store. It does its best, since an old store may be gone for good.
