@@ -39,6 +39,8 @@ func ShrinkWeights() (restore func()) {
 // Sealed gives another writer's file a seal, so that it is read in part.
 func Sealed(file []byte) []byte {
 	at := len(file) - trailerBytes - int(binary.LittleEndian.Uint32(file[len(file)-trailerBytes:]))
-	seal, _ := sealOf(int64(at), bytes.NewReader(nil), bytes.NewReader(file[at:]))
-	return slices.Concat(file[:at], seal, file[at:])
+	in, _ := openInput(bytes.NewReader(file), int64(len(file)), nil)
+	headers, _ := headersOf(in.data, in.groups)
+	seal, _ := sealOf(int64(at), bytes.NewReader(headers), bytes.NewReader(file[at:]))
+	return slices.Concat(file[:at], headers, seal, file[at:])
 }

@@ -167,6 +167,11 @@ func (o *output) assemble(rows int64) (*pieces, error) {
 			}
 		}
 	}
+	headers, err := headersOf(io.NewSectionReader(file, 0, file.size), metadata.RowGroups)
+	if err != nil {
+		return nil, err
+	}
+	file.addBytes(headers)
 	encoded, err := column.Marshal(metadata)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	pq "github.com/parquet-go/parquet-go"
+
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -38,6 +40,37 @@ func TestAFlippedBitInAFooterNeverChangesWhatASeekFinds(t *testing.T) {
 			tb.store.SetObject(file.Path, damaged)
 			if got, err := seek(); err == nil && !bytes.Equal(got, want) {
 				t.Fatalf("merged: %v; a flip at %d of %d changed the rows", merged, at, len(sound))
+			}
+		}
+	}
+}
+
+func TestAFlippedBitInAPagesHeaderNeverChangesWhatASeekFinds(t *testing.T) {
+	tb, _ := metricsTable(t, 10_000)
+	tb.runs = tb.runs[:1]
+	tb.merge(t, 1)
+	file := tb.runs[0].Files[0]
+	seek := func() (found []byte, err error) {
+		keys := format.KeyRange{Min: file.MinKey, Max: file.MinKey}
+		err = format.ScanRange(t.Context(), tb.store, parquet.Format, tb.spec, tb.runs, keys, func(_ *tampv1.Run, row *format.Row) error {
+			found = append(found, row.Value...)
+			return nil
+		})
+		return found, err
+	}
+	sound := tb.store.Object(file.Path)
+	want, err := seek()
+	opened, openErr := pq.OpenFile(bytes.NewReader(sound), int64(len(sound)))
+	if err != nil || openErr != nil || len(want) == 0 || len(sound) < 70_000 {
+		t.Fatal(want, err, openErr, len(sound))
+	}
+	for _, chunk := range opened.Metadata().RowGroups[0].Columns {
+		for bit := range int64(8 * 18) {
+			damaged := slices.Clone(sound)
+			damaged[chunk.MetaData.DataPageOffset+bit/8] ^= 1 << (bit % 8)
+			tb.store.SetObject(file.Path, damaged)
+			if got, err := seek(); err == nil {
+				t.Fatalf("a flip of bit %d of column %v's first header went unnoticed; the same rows: %v", bit, chunk.MetaData.PathInSchema, bytes.Equal(got, want))
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package parquet
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -18,10 +17,11 @@ import (
 // NewRangeReader implements [format.Seeker]. It finds its start from the bounds of the first sort column, and reads
 // until it passes the range's end.
 func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRange) (format.Reader, error) {
-	if sealed, err := checkSeal(file, size); err != nil || !sealed {
-		return nil, cmp.Or(err, format.ErrCannotSeek)
+	sealed, err := openSealed(file, size)
+	if err != nil {
+		return nil, err
 	}
-	in, err := openInput(file, size, nil)
+	in, err := openInput(sealed, size, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_store_that_shortens_ranges_gives_no_wrong_rows`, `test_a_read_is_whole_whatever_its_last_byte`.
 
-**Not covered.** A gateway that shortens only now and then, with a file that has no page checksums. Checking each of pyarrow's reads needs a Python file object, with which its threads hang the process at exit.
+**Not covered.** A gateway that shortens only now and then, with a file that has no page checksums.

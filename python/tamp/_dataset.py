@@ -21,8 +21,9 @@ from ._mending import mended_footer
 from ._newest import without_overwritten
 from ._opening import File, Opener, with_footer
 from ._options import Options
-from ._ranges import for_pyarrow
+from ._ranges import for_pyarrow, headers_in
 from ._run import sort_types
+from ._seal import Headers
 from ._seek import LEAST_BYTES, narrowed
 from ._store import checksum
 
@@ -141,13 +142,16 @@ class _Sent:
     path: str
     groups: list[int]
     footer: int
+    headers: Headers | None
 
     @classmethod
     def of(cls, fragment: ds.ParquetFileFragment) -> Self:
-        return cls(fragment.path, [group.id for group in fragment.row_groups], _checksum_of(fragment.metadata))
+        groups = [group.id for group in fragment.row_groups]
+        return cls(fragment.path, groups, _checksum_of(fragment.metadata), headers_in(fragment.filesystem))
 
     def fetch(self, parquet: ds.ParquetFileFormat, filesystem: pa.fs.FileSystem) -> ds.ParquetFileFragment:
-        whole = with_footer(parquet, self.path, filesystem, None, lambda found: _checksum_of(found) == self.footer)
+        checked = for_pyarrow(filesystem, self.headers)
+        whole = with_footer(parquet, self.path, checked, None, lambda found: _checksum_of(found) == self.footer)
         return whole.subset(row_group_ids=self.groups)
 
 
@@ -165,10 +169,9 @@ def _unpickled(
     filesystem: pa.fs.FileSystem,
     *others: Any,
 ) -> ds.Dataset:
-    checked = for_pyarrow(filesystem)
     with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
         fragments = list(
-            pool.map(lambda part: part.fetch(parquet, checked) if isinstance(part, _Sent) else part, parts)
+            pool.map(lambda part: part.fetch(parquet, filesystem) if isinstance(part, _Sent) else part, parts)
         )
     dataset = kind(fragments, schema, parquet, filesystem, *others)
     dataset.process = os.getpid()

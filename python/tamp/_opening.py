@@ -45,7 +45,7 @@ class Opener:
     """Opens the files of one store. Threads may share it."""
 
     def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
-        self.filesystem, self._for_pyarrow = filesystem, for_pyarrow(filesystem)
+        self.filesystem = filesystem
         self._lock, self._trying = threading.Lock(), threading.Lock()
         # The store has given a range of this many bytes whole.
         self._longest_read = 0
@@ -55,7 +55,7 @@ class Opener:
     def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
         fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
         with fragment.open() as source:
-            tail, is_sealed = self._checked_tail(file, source)
+            tail, is_sealed, headers = self._checked_tail(file, source)
             footer = _footer_of(file, tail)
             if (rows := _mending.rows_in(footer)) != file.rows:
                 raise _damaged(file, f"it has {rows} rows, not {file.rows}")
@@ -74,7 +74,7 @@ class Opener:
                 return copy(types=True, bounds=bool(floats))
             if footer.num_rows != rows:
                 return copy(types=False, bounds=bool(floats))
-            fragment = with_footer(parquet, file.path, self._for_pyarrow, file.bytes, footer.equals)
+            fragment = with_footer(parquet, file.path, for_pyarrow(self.filesystem, headers), file.bytes, footer.equals)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 
     def _try_longest_read(
@@ -92,8 +92,8 @@ class Opener:
                 _read(file, source, 0, longest)
                 self._longest_read = longest
 
-    def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool]:
-        """Returns a file's last bytes, with its footer, and whether it has a seal."""
+    def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool, _seal.Headers | None]:
+        """Returns a file's last bytes, with its footer, whether it has a seal, and the page headers that are yet to be checked."""
 
         def since(start: int, held: bytes = b"") -> bytes:
             missing = file.bytes - len(held) - start
@@ -104,12 +104,13 @@ class Opener:
         if seal_at < 0:
             raise _damaged(file, "it does not end with a footer")
         end = since(min(seal_at, file.bytes - len(end)), end)
-        start = _seal.start_of_sealed(end)
+        start, headers = _seal.start_of_sealed(end), None
         if len(end) == file.bytes and file.checksum is not None:
             _compare(file, google_crc32c.value(end), file.checksum)
         elif start is not None:
-            if start > seal_at or not _seal.is_whole(since(start, end)):
+            if start > seal_at or not _seal.is_whole(tail := since(start, end)):
                 raise _damaged(file, "its footer or its indexes differ from their checksum")
+            headers = _seal.Headers(tail)
         elif file.checksum is not None:
             name = file.path, file.checksum
             if known := self._tails.get(name):
@@ -117,7 +118,7 @@ class Opener:
             elif _check_whole(file, source, file.checksum):
                 pages_end = _seal.end_of_pages(_footer_of(file, end))
                 self._remember(name, (pages_end, google_crc32c.value(since(pages_end, end))))
-        return end, start is not None
+        return end, start is not None, headers
 
     def _remember(self, name: tuple[str, int], tail: tuple[int, int]) -> None:
         with self._lock:

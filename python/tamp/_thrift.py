@@ -23,7 +23,7 @@ _LONG_LIST = 15
 class Reader:
     """Raises IndexError or ValueError for bytes that do not decode."""
 
-    def __init__(self, data: bytes, at: int = 0) -> None:
+    def __init__(self, data: bytes | memoryview, at: int = 0) -> None:
         self._data = data
         self.at = at
 

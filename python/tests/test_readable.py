@@ -470,3 +470,33 @@ def test_a_dataset_refuses_the_filters_that_duckdb_hands_on_in_part(client: tamp
                 db.sql(query).fetchall()
         query = "SELECT x FROM t WHERE x IS NOT NULL AND near = '2027-01-01' ORDER BY x LIMIT 4"
         assert db.sql(query).fetchall() == [(0,), (0,), (0,), (1,)]
+
+
+@pytest.mark.parametrize("appends", [1, 2])
+def test_a_flipped_bit_in_a_pages_header_is_an_error(
+    client: tamp.Client, table: str, appends: int, tmp_path: Path
+) -> None:
+    rows = pa.table({"k": range(160_000), "amount": pc.random(160_000, initializer=1)})
+    for _ in range(appends):
+        client.append(table, rows)
+    merged(client, table)
+    [sound] = stored(client, table)
+    assert len(sound) > _opening.WHOLE_BYTES
+    at = pq.read_metadata(pa.BufferReader(sound)).row_group(0).column(0).data_page_offset
+    with (
+        tamp.Client(filesystem=pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())) as local,
+        local.snapshot(table) as snapshot,
+        local.snapshot(table, key=5) as one_key,
+    ):
+        copy = tmp_path / snapshot.files[0].path
+        copy.parent.mkdir(parents=True)
+        copy.write_bytes(sound)
+        whole = snapshot.dataset()
+        assert whole.to_table(columns=["k"]).num_rows == appends * len(rows)
+        assert one_key.dataset().to_table().num_rows == appends
+        sent = pickle.dumps(whole)
+        for byte in range(at, at + 18):
+            copy.write_bytes(sound[:byte] + bytes([sound[byte] ^ 2]) + sound[byte + 1 :])
+            for dataset in whole, pickle.loads(sent), None:
+                with pytest.raises(tamp.Error, match="damaged"):
+                    (dataset or one_key.dataset()).to_table(columns=["k"])

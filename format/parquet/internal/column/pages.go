@@ -203,3 +203,16 @@ func (p *pageSource) readBody(buffer *[]byte) ([]byte, error) {
 	}
 	return page, decompress(p.codec, page[levels:], stored[levels:])
 }
+
+// VisitHeaders gives the offset and the bytes of each page's header. They last for the call.
+func VisitHeaders(file io.ReaderAt, chunk *footer.ColumnMetaData, visit func(at int64, header []byte)) error {
+	var pages pageSource
+	for pages.open(file, chunk); pages.more(); {
+		at := pages.next
+		if err := pages.readHeader(); err != nil {
+			return err
+		}
+		visit(at, pages.encoded[:pages.next-at-int64(pages.header.CompressedPageSize)])
+	}
+	return nil
+}
